@@ -27,15 +27,19 @@ get_name() {
 	fi
 }
 
-# list_hosts ROLE prints the host of each process in deployment/. It is the inverse of get_name, and fails if there is none.
+# get_host DIRECTORY prints the host of the process that has DIRECTORY in deployment/. It is the inverse of get_name.
+get_host() {
+	[ -d "$1" ] || return
+	grep -s . "$1/host" ||
+		echo "${1##*/}" |
+		sed -E 's/-controller$//;/^ip(-[0-9]+){4}$/{s/ip-//;y/-/./;};/^ip(-[0-9a-f]*){3,}$/{s/ip-//;y/-/:/;}'
+}
+
+# list_hosts ROLE prints the host of each process in deployment/, and fails if there is none.
 list_hosts() {
 	local directory
 	for directory in "deployment/${1}s"/*/; do
-		directory=${directory%/}
-		[ -d "$directory" ] || return
-		grep -s . "$directory/host" ||
-			echo "${directory##*/}" |
-			sed -E 's/-controller$//;/^ip(-[0-9]+){4}$/{s/ip-//;y/-/./;};/^ip(-[0-9a-f]*){3,}$/{s/ip-//;y/-/:/;}'
+		get_host "${directory%/}" || return
 	done
 }
 
@@ -83,6 +87,28 @@ restart_process() {
 	else
 		wait_for_controllers
 	fi && ssh "root@$2" "${3:+dpkg -i $3 && }systemctl restart coralreel-$1"
+}
+
+# select_stop_set NAMES prints the most nodes of NAMES, which has one per line, that can stop together now. It fails if none can.
+select_stop_set() {
+	coralreel status --stop-sets --json | jq -enr --rawfile names <(echo "$1") '
+		[input.stop_sets[].nodes | . - (. - ($names | split("\n"))) | select(length > 0)]
+		| if length > 0 then max_by(length)[] else false end'
+}
+
+# restart_stop_sets [PACKAGE] installs PACKAGE and restarts every node in deployment/, one stop set at a time.
+restart_stop_sets() {
+	local pending_names names name hosts
+	pending_names=$(find deployment/nodes -mindepth 1 -maxdepth 1 -type d -printf '%f\n' | grep .) || return
+	while [ -n "$pending_names" ]; do
+		until names=$(select_stop_set "$pending_names"); do
+			echo "none of the remaining $(wc -l <<<"$pending_names") nodes can stop yet; see coralreel status --stop-sets" >&2
+			sleep 5
+		done
+		hosts=$(for name in $names; do get_host "deployment/nodes/$name" || exit; done) || return
+		xargs -t -P 0 -I {} ssh "root@{}" "${1:+dpkg -i $1 && }systemctl restart coralreel-node" <<<"$hosts" || return
+		pending_names=$(comm -23 <(sort <<<"$pending_names") <(sort <<<"$names"))
+	done
 }
 
 # restart_with_credentials ROLE HOST copies the credentials and restarts the process, whether or not it is safe to stop.

@@ -871,6 +871,16 @@ components:
         storage_ratio: {type: number, description: "Bytes allocated to records, unreclaimed ones included, per byte of video. It leaves out the index"}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
+        stop_sets:
+          type: array
+          description: Disjoint sets of machines. Without any one set, no video is at risk and the controllers have a quorum
+          items:
+            type: object
+            required: [region, machines, nodes]
+            properties:
+              region: {type: string}
+              machines: {type: array, items: {type: string}}
+              nodes: {type: array, items: {type: string}, description: All nodes of these machines}
         cells:
           type: array
           items:

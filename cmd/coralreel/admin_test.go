@@ -59,6 +59,20 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	fixture.checkOutput("status --node=", exitUsage, "--node is empty")
 }
 
+func TestStatusListsStopSets(t *testing.T) {
+	current := &admin.Status{Cluster: status.Cluster{
+		ReportedBy: "a", Nodes: make([]status.Node, 3), Regions: []status.Region{{Name: "west"}},
+		StopSets: []status.StopSet{{Region: "east", Machines: []string{"a", "b"}, Nodes: []string{"a-0", "b-0"}}},
+	}}
+	fixture := newAdminFixture(t, map[string]any{"/v1/status": current})
+	fixture.checkOutput("status", exitSuccess, "or up to 2 together, see --stop-sets")
+	fixture.checkOutput("status --stop-sets", exitSuccess, "east    a b\n", "1 set.", "In no set: 1 node.", "No set in west")
+	fixture.checkOutput("status --stop-sets --json", exitSuccess, `"stop_sets":[{"region":"east","machines":["a","b"],"nodes":["a-0","b-0"]}]`)
+	fixture.checkOutput("status --stop-sets --node a", exitUsage, "cannot be combined")
+	fixture = newAdminFixture(t, map[string]any{"/v1/status": map[string]string{"reported_by": "a"}})
+	fixture.checkOutput("status --stop-sets", exitFailure, "node=a runs a release without stop sets")
+}
+
 func TestTierCommandsReportEachVideo(t *testing.T) {
 	responses := map[string]any{}
 	fixture := newVideoCommandFixture(t)

@@ -25,11 +25,13 @@ A video is degraded if its reachable holders fall short of the target layout, an
 at risk if it would not survive the further loss of a region plus two machines.
 A node is safe to stop if no video is at risk without its machine, and its
 certificates allow a restart; the answer holds for one machine at a time.
+--stop-sets lists sets of machines for which it holds together.
 
 The exit code is 0 whenever the cluster answers, however unhealthy it is. With
 --node it is 0 only if that node is safe to stop.`,
 		Example: `  coralreel status
   coralreel status --disks
+  coralreel status --stop-sets
   coralreel status --json | jq .degraded_videos
   coralreel status --node east-3 && ssh east-3 systemctl restart coralreel-node`,
 		Args: cobra.NoArgs,
@@ -37,7 +39,11 @@ The exit code is 0 whenever the cluster answers, however unhealthy it is. With
 	flags := addReportFlags(command)
 	nodeName := command.Flags().String("node", "", "show one `NODE`, and fail unless it is safe to stop")
 	listsDisks := command.Flags().Bool("disks", false, "list every disk with its state and free space")
+	listsStopSets := command.Flags().Bool("stop-sets", false, "list the sets of machines that can stop together")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *listsStopSets {
+			return runStopSets(command, flags)
+		}
 		return runStatus(command, flags, strings.TrimSpace(*nodeName), *listsDisks)
 	}
 	return command

@@ -25,7 +25,7 @@ func formatStatus(current admin.Status) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	printHealth(table, current.Health)
-	fmt.Fprintf(table, "Safe to stop\t%s\n", current.Health.SafeToStop)
+	fmt.Fprintf(table, "Safe to stop\t%s\n", formatSafeToStop(current))
 	qualifier := ""
 	if current.UnassessedGroups > 0 {
 		qualifier = "at least "

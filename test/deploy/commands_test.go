@@ -25,6 +25,7 @@ case "$call" in
 ssh*) shift; exec sh -c "$*" ;;
 "gpg --symmetric"* | "tar -xz"* | cmp*) while read -r line; do :; done ;;
 "coralreel cluster show --json") echo '{"has_quorum": true, "controllers": [{"name": "a-controller"}]}' ;;
+"coralreel status --stop-sets --json") echo '{"stop_sets": [{"nodes": ["b"]}, {"nodes": ["a", "ip-10-0-0-1", "absent"]}]}' ;;
 journalctl*) echo 'reloaded certificates and tokens' ;;
 *) echo output ;;
 esac
@@ -108,6 +109,21 @@ func TestFunctionsFollowMovedProcess(t *testing.T) {
 		if err != nil || !strings.Contains(strings.Join(calls, ""), expectedText) {
 			t.Errorf("calls=%q lack expectedText=%q: err=%v output=%s", calls, expectedText, err, output)
 		}
+	}
+}
+
+func TestNodesOfStopSetRestartAfterOneStatus(t *testing.T) {
+	directory := createOperatorDirectory(t)
+	for _, name := range []string{"b", "ip-10-0-0-1"} {
+		testcluster.Require(t, os.Mkdir(filepath.Join(directory, "deployment/nodes", name), 0o700))
+	}
+	_, _, err := runCommandBlock(directory, readSourceFile(t, "deploy/operator.sh")+"restart_stop_sets", "")
+	testcluster.Require(t, err)
+	log, err := os.ReadFile(filepath.Join(directory, "calls.log"))
+	testcluster.Require(t, err)
+	calls := strings.Join(regexp.MustCompile(`status|root@\S+`).FindAllString(string(log), -1), " ")
+	if calls != "status root@a root@10.0.0.1 status root@b" && calls != "status root@10.0.0.1 root@a status root@b" {
+		t.Errorf("calls=%q, expected a status before each set, and the larger set first", calls)
 	}
 }
 

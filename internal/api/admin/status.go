@@ -41,7 +41,7 @@ func (options Options) collectStatus(ctx context.Context) (result Status) {
 		}
 	}
 	calls.Wait()
-	result.ControlPlane = controlPlane
+	result.SetControlPlane(controlPlane)
 	result.Health = status.DiagnoseHealth(&result.Cluster)
 	return result
 }

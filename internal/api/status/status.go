@@ -61,8 +61,12 @@ type Cluster struct {
 	Cells   []Cell   `json:"cells"`
 	Nodes   []Node   `json:"nodes"`
 	Links   []Link   `json:"links,omitempty"`
-	// ControlPlane is not set by Collect, which asks only nodes.
+	// SetControlPlane sets ControlPlane and StopSets, because CollectStatus asks only nodes.
 	ControlPlane membership.ControllerStatus `json:"control_plane"`
+	// StopSets are disjoint, and any one of them can stop now. It is nil in a status of release 0.4.0.
+	StopSets []StopSet `json:"stop_sets"`
+	// machinePartition is the result of partitionMachines.
+	machinePartition []StopSet
 }
 
 // Node is the state of one node.
@@ -104,8 +108,16 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	var links []Link
 	probes.Go(func() { links = probeLinks(ctx, initialView, initialView.ListMembers(), collected) })
 	surveyed := surveyCluster(ctx, initialView)
+	collected <- surveyed.reports
+	cluster := summarizeSurvey(surveyed)
+	probes.Wait()
+	cluster.Links = links
+	return cluster
+}
+
+// summarizeSurvey calls no node.
+func summarizeSurvey(surveyed survey) Cluster {
 	view, reports, healths := surveyed.view, surveyed.reports, surveyed.healths
-	collected <- reports
 	members := view.ListMembers()
 	cluster := Cluster{
 		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
@@ -121,13 +133,12 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	isMapCurrent := cluster.UnassessedGroups == 0
 	resolveUpperBounds(healths)
 	isMachineCritical := cluster.addGroups(view, healths)
-	probes.Wait()
-	cluster.Links = links
 	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
 	cluster.addNodes(view.Map, members, reports, func(machine int) bool {
 		return isMapCurrent && cluster.AtRiskVideos == 0 && !isMachineCritical[machine]
 	})
 	cluster.markUnrestartableNodes()
+	cluster.machinePartition = partitionMachines(view.Map)
 	cluster.Cells = summarizeCells(view.Map, members, reports)
 	cluster.StorageRatio = computeStorageRatio(view.Map, cluster.Totals)
 	cluster.RecommendedStripeWidth = placement.RecommendWidth(view.Map)
