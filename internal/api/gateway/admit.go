@@ -27,6 +27,8 @@ type encodedRefusal struct {
 }
 
 func encodeRefusal() (refusal encodedRefusal) {
+	// A proxy must not repeat this read in another region, and should limit its reads to this node.
+	refusal.fields = [][2]string{{"Refusal-Cause", "cores"}}
 	refusal.body = httputil.EncodeProblem(http.StatusServiceUnavailable, errNoCores.Error(), func(name, value string) {
 		refusal.fields = append(refusal.fields, [2]string{name, value})
 	})

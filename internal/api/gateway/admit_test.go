@@ -120,6 +120,9 @@ func TestOverloadedNodeServesOnlyHitsAndViewsInProgress(t *testing.T) {
 			} {
 				if actual.StatusCode >= http.StatusMultipleChoices {
 					expectProblem(t, actual, http.StatusServiceUnavailable, "wait too long for a core")
+					if cause := actual.Header.Get("Refusal-Cause"); kind == "read" && cause != "cores" {
+						t.Errorf("cause=%q, expected cores", cause)
+					}
 					refusedCounts[kind]++
 					retryDelays[kind+actual.Header.Get("Retry-After")] = true
 				}

@@ -31,6 +31,7 @@ type coreGate struct {
 	stall        expiringFlag  // Its loops wait for a core.
 	hotLoad      expiringFlag  // Its peers, which have the same rate of hits, may wait for one.
 	reservedHits [ClassCount]atomic.Int64
+	missRefusals refusalTable
 	refusedCount [ClassCount]atomic.Uint64
 
 	backlog, recentBacklog, refusal expiringFlag // Of large views.
@@ -106,7 +107,8 @@ func (gate *coreGate) getExcessPressure() float64 {
 }
 
 // AdmitRequest reports whether the cores have room for new work of class. It takes no lock, and precedes every lookup
-// and call. ClassHot is a new view that this gateway has not cached. Hits and views in progress are never refused.
+// and call. ClassHot is a new view that this gateway has not cached. Hits and views in progress are never refused,
+// nor is a miss of a video that has just been refused maxRefusalCount times.
 //
 // key is the hash of the video. The keys that are refused change slowly, and are the same on all nodes, so a read
 // that its gateway has admitted is seldom refused by its resolver, and a retry takes no room from a timely read.
@@ -119,6 +121,9 @@ func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
 	reserved := &gate.reservedHits[class]
 	if float64(rank) >= refusedShare*float64(rankPeriod) || reserved.Load() >= hitsPerReservedRequest {
 		reserved.Add(-min(reserved.Load(), hitsPerReservedRequest))
+		return true
+	}
+	if class == ClassHot && !gate.missRefusals.tryCountRefusal(key) {
 		return true
 	}
 	gate.refusedCount[class].Add(1)

@@ -10,7 +10,7 @@ const (
 	// maxClientsPerLateTurn applies while a client is late, so that no new one waits in the kernel behind late ones.
 	maxClientsPerLateTurn = 32
 	// One client in clientsPerLateClient is the oldest, so none waits more than that many times as long as in arrival order.
-	clientsPerLateClient = 4
+	clientsPerLateClient = 8
 )
 
 func (loop *Loop) hasReadyClients() bool { return loop.poller != nil && !loop.poller.clients.isEmpty() }

@@ -34,8 +34,8 @@ func TestBacklogOfAnyLengthLeavesMostRequestsInTime(t *testing.T) {
 		}
 		maxQueueTime, maxLateCount := time.Duration(clientCount)*serviceTime, 0
 		if maxQueueTime > LateQueueTime {
-			maxQueueTime *= 4
-			maxLateCount = requestCount * 26 / 100
+			maxQueueTime *= 8
+			maxLateCount = requestCount * 13 / 100
 		}
 		if longestQueueTime > maxQueueTime || lateCount > maxLateCount {
 			t.Errorf("clientCount=%d longestQueueTime=%v lateCount=%d", clientCount, longestQueueTime, lateCount)
