@@ -82,6 +82,9 @@ func (flags *applyFlags) changeSettings(arguments []string, request protocol.Cha
 	err := flags.run(arguments, func(ctx context.Context, client *membership.Client, epoch *clustermap.Epoch) (stagedPlan, error) {
 		staged, err := flags.submitChange(ctx, client, request, epoch)
 		plan = staged.value.(protocol.ChangePlan)
+		for _, warning := range plan.Warnings {
+			staged.description += "  Warning: " + warning + ".\n"
+		}
 		return staged, err
 	})
 	if err != nil || plan.Rollout == nil {

@@ -105,6 +105,7 @@ func checkSettingsAfterRestart(c cluster) {
 func checkSettingsDrift(c cluster) {
 	c.changeSettings("Confirmed by 1 of 1", "set", "log.level=warn", "--node", "East-2")
 	c.expectSetting("east-2", "log.level", "warn", config.SourceClusterNode)
+	c.expectOutput("stays in effect on 1 node", "cluster", "set", "log.level=debug")
 	output := c.runCommand("status")
 	c.expect(!strings.Contains(output, "drift"), "a deliberate difference counts as drift:\n%s", output)
 	path := c.getNode("central-1").ConfigFile

@@ -50,7 +50,11 @@ func planSettingChange(current *clustermap.Map, request protocol.ChangeRequest) 
 	next := current.Clone()
 	next.Settings = current.ListMemberSettings()
 	plan := protocol.ChangePlan{Epoch: current.Epoch, NextEpoch: current.Epoch, Nodes: []protocol.NodeChange{}}
-	for _, key := range slices.Sorted(maps.Keys(request.Settings)) {
+	keys := slices.Sorted(maps.Keys(request.Settings))
+	if len(request.SettingsNodes) == 0 {
+		plan.Warnings = listNodeValueWarnings(next.Settings, keys)
+	}
+	for _, key := range keys {
 		for _, node := range nodes {
 			setting := clustermap.Setting{Key: key, Node: node, Value: request.Settings[key]}
 			if next.GetSettingValue(key, node) != setting.Value {
@@ -95,14 +99,24 @@ func describeSettingChange(current *clustermap.Map, setting clustermap.Setting) 
 	if effect := settingEffects[setting.Key]; effect != "" {
 		change.Effects = append(change.Effects, effect)
 	}
-	exceptions := slices.DeleteFunc(current.ListMemberSettings(), func(other clustermap.Setting) bool {
-		return other.Key != setting.Key || other.Node == clustermap.NoNode
-	})
-	if len(exceptions) > 0 {
-		change.Effects = append(change.Effects, fmt.Sprintf("The value that --node has set stays on %s, which 'coralreel cluster show' lists.",
-			english.Plural(len(exceptions), "node", "")))
-	}
 	return change
+}
+
+// listNodeValueWarnings names those of keys for which single nodes have values, which a change for all nodes leaves in effect.
+func listNodeValueWarnings(settings []clustermap.Setting, keys []string) (warnings []string) {
+	nodeCounts := map[string]int{}
+	for _, setting := range settings {
+		if setting.Node != clustermap.NoNode {
+			nodeCounts[setting.Key]++
+		}
+	}
+	for _, key := range keys {
+		if nodeCounts[key] > 0 {
+			warnings = append(warnings, fmt.Sprintf("the %s that was set with --node stays in effect on %s, which 'coralreel cluster show' lists",
+				key, english.Plural(nodeCounts[key], "node", "")))
+		}
+	}
+	return warnings
 }
 
 // settingEffects has, by key, the consequence that an operator may not expect.
