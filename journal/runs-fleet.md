@@ -10,6 +10,7 @@ One machine sends at most about 150,000 reads/s, and holds at most 900 nodes. Th
 
 The load fixes the size of the first cluster. Each machine's tunnel has one thread, which was up to 66% busy at 4,400 reads/s, so the 396 cores are 198 machines with 2 each.
 The load needs 75 generators with 4 cores, as before.
+Question 3 needs 180 machines, whose tunnels were 76% busy in the earlier run. They used half of their 8 cores then, so they get 6, and the load gets 60 generators.
 
 ## Method
 
