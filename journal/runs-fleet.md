@@ -40,7 +40,7 @@ All nodes together used 72 cores. So these runs do not show whether 400 dedicate
 ### Two faults of the product
 
 **The cold window collapsed on healthy nodes.** Machines that lost no CPU time at all made rebuilds wait up to 0.8 s for admission. Starved holders made over a quarter of their rebuilds slow,
-which the window took for a full link. It allowed for waits for a core only on the node itself. Now it also does so for any small rebuild while the node has a hot load, because its peers have that load too.
+which the window took for a full link. It allowed for waits for a core only on the node itself. Now it also does so for any small rebuild while the node has viewers, because its peers have them too.
 A floor under the window was the other option. It would have left the hedges off, which the same signal disables. Large operations keep the old rule, because they can fill a link.
 
 **A rebuild asked holders that it knew to be slow,** in the order of their slots, and waited for them if there were more than three. The slow holders of other regions now come last.
@@ -52,3 +52,34 @@ Before both, 7,134 of 31,393 logged slow rebuilds had waited for admission, and 
 One generator uploaded 12,000 further videos from before the cut until after the return, and left them to the policy. Afterwards **all 830,000 videos of the libraries read back exactly,** those 12,000 through the region that had been lost.
 The mix's own uploads were read only during their first 10 s. `status` was `HEALTHY`, with 1.6 million videos, two minutes after the return.
 The demotion queue grew from 47,600 to 70,800 replicas, because demotion waits without a region, and was down to 92 by then. In the window of the return, hot p99 was 1,065 ms, and the bare server's 249.
+
+## 2,400 nodes: no failed read, at 0.57 of the earlier cost
+
+Each of 180 machines ran 13 or 14 nodes at `GOMAXPROCS=2`. The build had both fixes and the bound on connections of ecd5655. The mix ran at 600,000 reads/s for 70 s, and one machine was killed after 20 s.
+
+| | This run | Target | [Earlier](runs-machines.md#2400-nodes-at-600000-reads-a-second), on other machines |
+| --- | --- | --- | --- |
+| Failed requests, of 42 million | 0 | No hot read | 0 |
+| Hot p99 by region | 95, 135, 76 ms; 164 in the worst window | 50 | 63 in the worst window |
+| The bare server's p99 | 77, 158, 59 ms | | Not measured |
+| Cold p99 by region | 406, 438, 401 ms | 200 | 244 to 260 |
+| CPU per read | 317 µs | 279 | 558 |
+
+The mix was steady, and 4.1% of its reads rebuilt. Seven of the 60 generators lagged, and all are included. The hosts withheld 0.7 of the median server's 6 cores, and 3.2 of the worst.
+
+**The hot tail is again that of the machines:** 0.9 to 1.3 times the bare server's.
+
+**The cold tail is partly the product's.** Of 8,134 logged slow rebuilds, 6,825 had waited for admission. **Wrong guess:** the first form of the window's fix applied only above 267 hits a second, and these nodes had about 170.
+It now applies from 5 hits a second. A unit test covers that, and no run on machines does.
+
+**The cost is that of nearly idle processes.** At 250 reads/s a node handles almost every message in a wake-up of its own. System calls took 38% of four nodes' profiles, and the Go scheduler 9%.
+One node's cache missed 31% of its reads, against 16% among 198 nodes, because each cache sees a twelfth of the reads.
+
+| Other figures of this cluster | |
+| --- | --- |
+| `status`, idle and without delays between regions, three times | 0.95 to 1.08 s |
+| `status` under the load, with the machine down | 4.0 s, so the target of 2 s is missed there |
+| `cluster set`, from its start until the last of 2,386 running nodes had applied it | 1.9 s |
+| After all nodes had started together | One machine's 14 nodes opened 20 connections a second each for 80 s, on under one core in all |
+| An idle node after that | 1,745 connections, 79 goroutines and 125 MB |
+| Uploading 600,000 videos, without delays between regions | 16 s, and the policy had demoted them 20 s later |

@@ -75,13 +75,8 @@ func (controller *coreController) addSample(now, sampledQueueTime time.Duration,
 
 // isStalled reports whether the latest sample has waited for a core, under a load that the pressure controls.
 func (controller *coreController) isStalled() bool {
-	return controller.previousQueueTime >= minStallTime && controller.hasHotLoad()
-}
-
-// hasHotLoad reports whether there are enough hits for a wait to raise the pressure.
-func (controller *coreController) hasHotLoad() bool {
 	maxHotBacklog := controller.hitsPerSecond * ((1 + maxRelativeError) * targetQueueTime).Seconds()
-	return maxHotBacklog > minHotBacklog
+	return controller.previousQueueTime >= minStallTime && maxHotBacklog > minHotBacklog
 }
 
 func getStage(class Class) (stage int, isRefusable bool) {

@@ -86,9 +86,10 @@ func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error)
 	}
 }
 
-// mayHaveWaitedForCore includes the cores of peers for a small operation, whose bytes seldom fill a link.
+// mayHaveWaitedForCore includes the cores of peers for a small operation, whose bytes seldom fill a link. Peers
+// have viewers whenever this node has.
 func (gate *Gate) mayHaveWaitedForCore(operation Operation, now time.Duration) bool {
-	return gate.stall.isActive(now) || operation.SizeBytes <= videoid.SmallBytes && gate.hotLoad.isActive(now)
+	return gate.stall.isActive(now) || operation.SizeBytes <= videoid.SmallBytes && gate.viewers.isActive(now)
 }
 
 // HasRoom reports whether a client's operation would be granted at once, after others of precedingBytes.

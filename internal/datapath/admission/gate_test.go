@@ -107,7 +107,7 @@ func TestWaitsForACoreDoNotShrinkTheWindow(t *testing.T) {
 	}{
 		{256 << 10, 0, 1000, true}, {256 << 10, minStallTime, 0, true}, {256 << 10, minStallTime, 1000, false},
 		{8 << 10, 0, 0, true}, {8 << 10, minStallTime, 0, true}, {8 << 10, minStallTime, 1000, false},
-		{8 << 10, 0, 1000, false}, // Only the holders wait for a core.
+		{8 << 10, 0, 1000, false}, {8 << 10, 0, 60, false}, // Only the holders wait for a core.
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			gate := NewGate()

@@ -29,7 +29,6 @@ type coreGate struct {
 	sampledAt    atomic.Int64  // A time.Duration since origin.
 	viewers      expiringFlag  // The node has hot reads to protect.
 	stall        expiringFlag  // Its loops wait for a core.
-	hotLoad      expiringFlag  // Its peers, which have the same rate of hits, may wait for one.
 	reservedHits [ClassCount]atomic.Int64
 	missRefusals refusalTable
 	refusedCount [ClassCount]atomic.Uint64
@@ -78,9 +77,6 @@ func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 	gate.pressureBits.Store(math.Float64bits(pressure))
 	if gate.controller.hitsPerSecond >= minViewedHitsPerSecond {
 		gate.viewers.setFor(now, viewerLifetime)
-	}
-	if gate.controller.hasHotLoad() {
-		gate.hotLoad.setFor(now, stallAllowance)
 	}
 	if gate.controller.isStalled() {
 		gate.stall.setFor(now, stallAllowance)
