@@ -107,4 +107,17 @@ batches, so 4,096 connections cannot exceed 4,096 / (2 × 0.32 s) = 6,400 writes
 | That, and a checkpoint of the WAL every 16,000 pages instead of 1,000 | 6,786; 6,947; 6,385 | 18,119; 20,250; 17,930 | Within the noise |
 
 So the index did not become faster: the figures in [the manual](../docs/s3-index.md#speed) differ from 4,955 by their 16 cores and their machine.
+
+Earlier series, of which the manual no longer has the figures:
+
+| Medians of three runs on idle cores | SQLite, 10,000 names, 32 cores | PostgreSQL, the same | SQLite, 10 million, 10 cores |
+| --- | --- | --- | --- |
+| PUTs of 8 bytes a second, 4,096 connections | 8,295 | 4,788, including a takeover | 4,955 |
+| Deleted keys a second | 37,201 | 21,503 | 19,454 |
+| Listed keys; common prefixes a second | 31,730; 88,455 | 31,025; 109,779 | 25,279; 39,374 |
+| `checkpoint`; `rebuild`; `fsck`, in seconds | 0.6; 2.6; 0.6 | 0.6; 2.7; 0.8 | 82; 59; 77 |
+
+Four gateways on PostgreSQL stored 4,262 and 4,284 objects of 5 KB a second in two runs. The index alone, with 10 million names that each have an extent (`-preloaded-names`),
+took 8,936 writes a second on SQLite and 8,063 on PostgreSQL, in single runs.
+
 Tables that exceed the memory, a synchronous standby in another region, and 5,600 writes a second that each store an extent are not measured.

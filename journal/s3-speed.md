@@ -67,6 +67,24 @@ the changes of that step, of which only the named one concerns their workload. T
 - A viewer cannot fail over after a redirect, so the gateway checks the node first, and forbids caching of that redirect.
 - With 200 videos and a warm-up of 2 s, the same gateway gave 558 to 1,113 MB per CPU-second, and its results rose with each repetition on one cluster. The benchmark now warms the nodes' caches first.
 
+## GETs of a library that exceeds the cache
+
+Five consecutive rounds on one cluster, on 4 cores of a machine whose others were busy:
+
+| MB per CPU-second, 200 videos | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Through the gateway | 775 | 1,423 | 1,308 | 921 | 1,069 |
+| Redirected | 4,167 | 4,437 | 4,605 | 4,285 | 4,212 |
+| MinIO | 805 | 817 | 848 | 851 | 899 |
+| Bytes from the gateway's cache | 62% | 64% | 66% | 65% | 64% |
+
+The medians of the ratios are 1.19 and 5.2, against targets of 1.25 and 5. The guess that a longer warm-up would remove the variation was wrong, as round 4 shows.
+
+- The gateway's cache is near its limit: one that always held the 32 most popular videos would serve a calculated 69%. So renewing an expired chunk without its bytes was not built.
+- In a profile with 150 videos, the nodes had 48% of the CPU time, and 30% of theirs went to committing huge pages for their caches. They also fetched bytes from each other.
+  The likely cause is that the client spreads a busy video over nodes that do not store it, which protects its holders. That is the next thing to measure.
+- The gateway's own time was 46% sending, 22% verification and 11% receiving.
+
 ## Uploads
 
 Uploads are the worst gap: about 2.8 times MinIO's CPU for small objects, and 7 times at real size. The gateway's share is a quarter of either.
