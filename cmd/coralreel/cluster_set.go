@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
@@ -96,7 +97,7 @@ func (flags *applyFlags) changeSettings(arguments []string, request protocol.Cha
 // reportRollout fails if a process has rejected a value.
 func (flags *applyFlags) reportRollout(rollout *protocol.Rollout) error {
 	processCount := rollout.ConfirmedCount + len(rollout.Unconfirmed) + len(rollout.Rejected)
-	flags.printText(fmt.Sprintf("Confirmed by %d of %s.\n", rollout.ConfirmedCount, english.Plural(processCount, "process", "")))
+	flags.printText(fmt.Sprintf("Confirmed by %s of %s.\n", humanize.Comma(int64(rollout.ConfirmedCount)), english.Plural(processCount, "process", "")))
 	if len(rollout.Unconfirmed) > 0 {
 		flags.printText(fmt.Sprintf("No answer from %s. Each applies the change as soon as it receives the map.\n", formatNodeNames(rollout.Unconfirmed)))
 	}
