@@ -84,3 +84,71 @@ A cold read must lose another 27% of its CPU time. These are estimates from the 
 | The holder sends to the viewer | | About -45% | It exists as [routing by video](route-by-video.md), which the standard mix forbids |
 
 So the target for cold reads needs the second, third and fourth design together. Two thirds of the mix's profile are outside the sends to viewers, so kernel TLS with `sendfile` would give the mix about 1.2 times.
+
+## The profile of the mix
+
+These are the shares of 16,613 `perf` samples of one run of `bench/mix.sh` at 600 reads/s, with 300 cold videos. It served 1.2 GB per CPU-second on a busy host.
+
+| Work | Share |
+| --- | --- |
+| `sendfile` to viewers, with the receiver's TCP input on loopback | 15% |
+| Copying sends to viewers, of misses and of chunks that were seldom sent | 10% |
+| TCP between nodes | 12% |
+| AES-GCM between nodes; the rest of `crypto/tls` | 9%; 5% |
+| Writes to tmpfs, three quarters of which zero new pages; unlinking | 8%; 1% |
+| File reads and checksums | 6% |
+| Digests; Reed-Solomon | 6%; 1% |
+| The cache: new huge pages, and the copy | 3% |
+| Schedulers and polls | 7% |
+| Everything else | 17% |
+
+**No local change was made for it.** The first eight rows, 76%, are passes over the bytes that the design needs. So removing all else would give 1.3 times, which is the floor without routing, kernel TLS or a faster cipher.
+Sharing pages sooner would trade the second row for the cache's row, and [that threshold](real-size.md) has been measured before.
+
+**The TLS hit** had seemed [10% slower](cost-of-a-hit.md#the-targets-are-missed) than in 0.4.0. The ratios of the medians in three more alternating series were 1.02 (six runs each), 0.87 and 0.93 (three each), and the ranges overlapped in all.
+The suspects were the yield to starved loops and the pacer's probes, and that was a wrong guess: in one profile of each build, the yield's `do_sys_poll` had 0.06%, and no function's share had grown by more than 0.6 points.
+AES-GCM takes 36%, the kernel's zeroing of socket pages 16%, copies in user space 11% and the kernel's copy 5%. A loss of up to a tenth is neither explained nor excluded.
+
+## The pacing of a single upload
+
+The median upload of the mix took 300 to 400 ms, against 200 in 0.4.0. In that same run each upload drew one of three rules, and logged its waits for the pacer after the warm-up.
+
+| The upload is paced | Uploads | Median wait | Uploads that waited |
+| --- | --- | --- | --- |
+| Always, from 24 MiB/s and with a target delay of 2 ms | 40 | 135 ms | 40 |
+| **Chosen:** above a scheduling delay of 6 ms | 33 | 0 | 8 |
+| Above 10 ms | 30 | 0 | 1 |
+
+The last row would let an upload outrank views in progress, whose target is 6 ms. The exemption applies only to a node's sole upload, so that many at once still start slowly.
+With nine nodes on two cores and 200 reads/s of ten videos, three alternating runs gave:
+
+| Concurrent uploads | Upload p50 before; after, ms | Read p99 before; after, ms |
+| --- | --- | --- |
+| 6 | 549 to 827; 340 to 377 | 16 to 20; 17 to 25 |
+| 40 | 1,983 to 4,096; 2,556 to 3,473 | 29 to 113; 31 to 43 |
+
+Afterwards the median upload of the mix took 199, 182 and 195 ms in three runs. The slowest took 1.2 to 1.4 s, against 0.5 s in 0.3.0, probably because it was still paced.
+
+## Beside 0.4.0 and other systems
+
+These are the runs of `go run ./bench` at `dda961db` that the manual summarizes, in their order. Three rows ran at a time, on separate cores of one guest, whose cores waited for the host's for 1,608 s and ran for 8,759 s.
+That was a mistake: it saved time, and made the absolute figures low and noisy.
+
+| Row | This version | 0.4.0 | nginx | SeaweedFS | MinIO |
+| --- | --- | --- | --- | --- | --- |
+| `hot-small`, µs | 54, 54, 50 | 56, 68, 66 | 29, 29, 30 | 185, 181, 174 | 520, 473, 456 |
+| `hot-real`, GB per CPU-second | 2.6, 4.1, 5.5 | 4.3, 4.9, 5.5 | 2.7, 3.0, 2.3 | 1.4, 1.5, 1.1 | 0.95, 0.92, 0.81 |
+| `hot-tls` | 1.26, 1.36, 1.15 | 1.29, 1.37, 1.36 | 0.64, 0.66, 0.63 | 0.66, 0.58, 0.69 | 0.55, 0.51, 0.56 |
+| `mix-real` | 0.54, 0.87, 1.05 | 0.86, 0.95, 1.07 | | 1.29, 1.39, 1.10 | |
+| The same, routed | 1.19, 1.73, 2.13 | | | | |
+| `mix-tls` | 0.49, 0.55, 0.61 | 0.51, 0.52, 0.67 | | 0.52, 0.53, 0.52 | |
+| `cold-real` | 0.206, 0.210, 0.238 | 0.183, 0.182, 0.238 | | 0.273, 0.188, 0.172 | |
+| `cold-small`, µs | 533, 643, 669 | 1,112, 1,077, 1,135 | | 176, 164, 159 | |
+| `upload`, µs | 4,190, 4,043, 4,258 | 5,164, 4,752, 4,601 | | 257, 158, 219 | 1,452, 1,445, 1,360 |
+
+The medians give 0.92 times 0.4.0 for the mix against a target of 1.3, 1.8 routed against 2.2, 1.06 with TLS against 1.1, and 1.15 for cold reads against 1.45.
+
+The first run of each unrouted mix failed 8 to 14% of its reads. Twelve nodes on two contended cores showed the same, in one run each: at 260 reads/s and 1.79 cores, admission refused 295 of 3,362 requests, while 0.4.0 took 1.66 cores and failed none, at a hot p99 of 152 ms.
+At 170 reads/s and 1.26 cores it refused 67, and 0.4.0 failed 5.
+
+`BenchmarkUploadAndDemotion` exceeded its budgets of 950 and 16,000 allocations per video in two runs on busy machines: 1,093 to 1,114 for small videos, and 17,998 to 18,263 at real size. So did 0.4.0 in one, with 1,160 and 16,743.
