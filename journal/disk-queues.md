@@ -1,6 +1,6 @@
 # Queueing each disk's requests in the node
 
-All disks here are [modelled](../docs/benchmarking.md#modelled-hard-disks): 8 ms per seek and 200 MB/s. No figure comes from a real hard disk.
+All disks here are [modelled](../bench/README.md#modelled-hard-disks): 8 ms per seek and 200 MB/s. No figure comes from a real hard disk.
 
 ## Problem
 Every published figure was of tmpfs. An analysis of 0.4.0 on 30 modelled disks found 17 seeks and 180 ms of disk time per cold view, and a p99 of 147 to 199 ms for its first 256 KiB at 95 views/s.
