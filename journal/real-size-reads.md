@@ -149,6 +149,6 @@ That was a mistake: it saved time, and made the absolute figures low and noisy.
 The medians give 0.92 times 0.4.0 for the mix against a target of 1.3, 1.8 routed against 2.2, 1.06 with TLS against 1.1, and 1.15 for cold reads against 1.45.
 
 The first run of each unrouted mix failed 8 to 14% of its reads. Twelve nodes on two contended cores showed the same, in one run each: at 260 reads/s and 1.79 cores, admission refused 295 of 3,362 requests, while 0.4.0 took 1.66 cores and failed none, at a hot p99 of 152 ms.
-At 170 reads/s and 1.26 cores it refused 67, and 0.4.0 failed 5.
+At 170 reads/s and 1.26 cores it refused 67, and 0.4.0 failed 5. The backlog of large views was a wrong guess for the cause: with a `backlogWaitTime` of 2 s, two runs at 220 reads/s refused 276 and 107, against 252 and 15.
 
 `BenchmarkUploadAndDemotion` exceeded its budgets of 950 and 16,000 allocations per video in two runs on busy machines: 1,093 to 1,114 for small videos, and 17,998 to 18,263 at real size. So did 0.4.0 in one, with 1,160 and 16,743.
