@@ -2,7 +2,7 @@
 
 // Command bench compares Coralreel with nginx, SeaweedFS and MinIO on the same cores, with the same
 // videos and the same load generator. The systems of a row take turns, and only the one being measured
-// runs on the server cores. Every server listens on loopback only. See docs/benchmarking.md.
+// runs on the server cores. Every server listens on loopback only. See bench/README.md.
 package main
 
 import (

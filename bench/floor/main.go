@@ -4,7 +4,7 @@
 //
 // Each of its 30 node processes runs one event loop, which performs only the unavoidable work of hits, misses and cold
 // reads: system calls, TLS, checksums, decoding and digests. It has no uploads, demotions, heat, hedges, timeouts,
-// admission or metrics. docs/benchmarking.md describes its use, and journal/event-loop.md has its results.
+// admission or metrics. bench/README.md describes its use, and journal/event-loop.md has its results.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 
 const schemaVersion = 1
 
-// tableDefinitions are in PostgreSQL's dialect. docs/s3-index.md describes each table.
+// tableDefinitions are in PostgreSQL's dialect. README.md describes each table.
 var tableDefinitions = []struct{ name, modifier, columns string }{
 	{name: "s3_schema", columns: "version BIGINT NOT NULL, key_fingerprint BYTEA NOT NULL"},
 	{name: "s3_head", columns: `singleton BIGINT PRIMARY KEY, database_id BIGINT NOT NULL, sequence BIGINT NOT NULL,
