@@ -104,6 +104,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The speed of the S3 index](s3-index-speed.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)
+- [Changing settings without a restart](cluster-settings.md)
 - [Changing addresses, weights and controllers](changing-members.md)
 - [Kubernetes: repeatable formatting, and manifests](kubernetes.md)
 - [Moving a working region](moving-a-region.md)
