@@ -17,7 +17,7 @@ when a region and two more machines were destroyed during uploads. Background co
 
 The machines were AMD EPYC guests, 80 ms apart between regions, with an MTU of 60,000. Each one's traffic passed through a single-threaded tunnel on its own cores.
 Videos had a mean of 8.3 KB and were in the page cache. Nodes ran with `GOMAXPROCS=2`, `heat.half_life=8s`, `cache.memory_bytes=32MiB` and
-`repair.bytes_per_second=512KiB`. Each generator ran [`coralreel bench`](../docs/benchmarking.md#several-machines), which verifies every byte.
+`repair.bytes_per_second=512KiB`. Each generator ran [`coralreel bench`](../bench/README.md#several-machines), which verifies every byte.
 
 Every row is a single run. **The hosts were shared and uneven:** in run A the median server lost 1% of its CPU time to its host, and the worst three 21 to 52%.
 A generator that falls behind its schedule counts that as latency.
