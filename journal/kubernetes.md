@@ -25,6 +25,9 @@ The cost is that a new cluster waits for all nine candidates of a group, which `
 Controllers need somebody to start etcd. The first idea was that each one bootstraps the three-member cluster if all are unused. But once the first has done so,
 the others see a used controller, and wait for a leader that one of three cannot elect. So only the first controller of the map founds a cluster, alone, as in a recovery, and the others join as learners.
 
+**Wrong guess.** The founder first asked only for the sample that guards every commit: a third of the nodes, in two regions. An independent test wiped all controllers and five of nine nodes, and started those first.
+A formatted node reports the first map too, so they founded a second history in generation 0, and the intact nodes later adopted it and lost a change. The founder now needs a heartbeat from every node.
+
 Each process has its own certificate and name, so it has its own StatefulSet. One StatefulSet per region would have to mount every node's key in every pod.
 The price is that Kubernetes cannot roll them in order, hence `OnDelete`. The manifests name the process's files through kustomize, so no rotation step had to learn about Kubernetes.
 

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
@@ -11,21 +10,22 @@ import (
 
 // With RunOptions.FormatEmpty, nobody tells a controller whether its directory is empty because the cluster is new or
 // because its disk was lost. It assumes the loss, and waits for a leader. A new cluster has none, so the first controller
-// of the map starts etcd alone once the others prove that the cluster has no history. They then join it as learners.
-
-var errNotFounded = errors.New("a new cluster starts once every controller and a third of the nodes, in two regions, are running")
+// of the map starts etcd alone once no process knows of a history. The other controllers then join it as learners.
+// Every process must answer: one that has lost its disks has only the first map too, so a sample proves nothing.
 
 // joinOrFoundSession starts a member on a directory that has no usable log of generation.
 func (c *controller) joinOrFoundSession(ctx context.Context, generation uint64) error {
-	// This is read before the poll, whose replies then include the epochs of the sampled nodes.
-	isSampleSufficient := c.lastRound.Load().isSampleSufficient
+	// This is read before the poll, whose replies then include the epochs of the nodes that are not silent.
+	silentNodeCount := len(c.lastRound.Load().findSilentNodes(c.store.GetMap()))
 	replies := c.pollControllers(ctx, pollRequest{Generation: generation})
 	current := c.store.GetMap()
 	if hasHistory(replies) {
 		return c.joinSession(ctx, generation, replies)
 	}
-	if !isSampleSufficient || len(replies) < len(current.Controllers) || current.Controllers[0].Name != c.configuration.Name {
-		return errNotFounded
+	silentControllerCount := len(current.Controllers) - len(replies)
+	if silentNodeCount > 0 || silentControllerCount > 0 || current.Controllers[0].Name != c.configuration.Name {
+		return fmt.Errorf("a new cluster starts once all its processes run: silentNodeCount=%d silentControllerCount=%d; "+
+			"if the cluster has run before, start its nodes and run `coralreel cluster recover`", silentNodeCount, silentControllerCount)
 	}
 	if err := c.directory.deleteMember(); err != nil {
 		return fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)
