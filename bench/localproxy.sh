@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs a shipped proxy without TLS on 127.0.0.1, for one region of the local cluster in $CORALREEL_DIR.
+# It uses every core of its affinity.
 #
 # Usage: localproxy.sh BINARY haproxy|nginx REGION PORT DIRECTORY
 set -euo pipefail
@@ -17,10 +18,12 @@ if [[ $proxy == haproxy ]]; then
 	"$binary" routes --region "$region" "$directory/haproxy.cfg"
 	exec haproxy -db -f "$directory/haproxy.cfg"
 fi
-sed -E "s/listen 443.*/listen $address;/; /ssl_/d; s|https://|http://|" \
+sed -E "s/listen 443.*/listen $address reuseport;/; /ssl_/d; s|https://|http://|" \
 	"$deploy_directory/nginx/coralreel.conf" >"$directory/coralreel.conf"
+processes="worker_processes $(nproc)"
+if (($(nproc) == 1)); then processes='master_process off'; fi # proxies.sh measures one process.
 cat >"$directory/nginx.conf" <<CONFIGURATION
-daemon off; master_process off; pid nginx.pid; error_log error.log; events { worker_connections 16000; }
+daemon off; $processes; pid nginx.pid; error_log error.log; events { worker_connections 16000; }
 http { $(printf '%s_temp_path .; ' client_body proxy fastcgi uwsgi scgi) access_log off; include coralreel.conf; }
 CONFIGURATION
 "$binary" routes --region "$region" "$directory/coralreel.conf"
