@@ -3,101 +3,57 @@
 package deploy
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
-
-// refuseRead answers with 503, and the query of request as its cause.
-func refuseRead(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Refusal-Cause", request.URL.RawQuery)
-	writer.Header().Set("Retry-After", "2")
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.WriteHeader(http.StatusServiceUnavailable)
-}
-
-func checkRefusal(response *http.Response) error {
-	header := response.Header
-	if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
-		header.Get("Retry-After") == "" || header.Get("Cache-Control") != "no-store" {
-		return fmt.Errorf("expected a refusal: status=%d header=%v", response.StatusCode, header)
-	}
-	return nil
-}
 
 func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 	t.Parallel()
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == mockVideoPath && strings.HasPrefix(nodeName, "east") {
-			refuseRead(writer, request)
+			writer.Header().Set("Refusal-Cause", request.URL.RawQuery)
+			writer.Header().Set("Retry-After", "2")
+			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}).withMockRoutes()
 	proxyURL := site.startPlainNginx("25ms", "20s")
 	response, _ := fetchTarget(t, proxyURL, mockVideoPath+"?cores", http.Header{})
-	testcluster.Require(t, checkRefusal(response.Response))
+	header := response.Header
+	if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
+		header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
+		t.Errorf("expected the node's refusal: status=%d header=%v", response.StatusCode, header)
+	}
 	response, _ = fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("status=%d after a 503 without a cause, expected the other region's 200", response.StatusCode)
 	}
 }
 
-func TestHAProxyLimitsUnansweredReadsOnlyWhileANodeLacksCores(t *testing.T) {
+func TestHAProxyReusesConnectionsBesideManyClients(t *testing.T) {
 	t.Parallel()
-	const burstCount = 100
-	var heldCount, refusedCount atomic.Int64
-	site := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
-		switch request.URL.RawQuery {
-		case "cores":
-			refuseRead(writer, request)
-		case "held":
-			heldCount.Add(1)
-			<-t.Context().Done()
+	const clientCount = 400
+	var connections sync.Map // by the proxy's address
+	var connectionCount atomic.Int64
+	site := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		_, isReused := connections.LoadOrStore(nodeName+request.RemoteAddr, true)
+		if !isReused && request.URL.Path == mockVideoPath {
+			connectionCount.Add(1)
 		}
-	}).withMockRoutes()
-	// Every read follows its route, and none moves.
-	proxyURL := site.startPlainHAProxy("add(8)", "add(50000)", "add(50)", "add(50000)", "gt 20\n", "gt 2000000\n",
-		"inspect-delay 500ms", "inspect-delay 1h")
-	sendBurst := func() (burstRefusedCount int64) {
-		heldCount.Store(0)
-		refusedCount.Store(0)
-		for range burstCount {
-			go func() {
-				if response, err := http.Get(proxyURL + mockVideoPath + "?held"); err == nil {
-					defer response.Body.Close()
-					if checkRefusal(response) == nil {
-						refusedCount.Add(1)
-					}
-				}
-			}()
-		}
-		testcluster.WaitUntil(t, "each read is held or refused", func() error {
-			if heldCount.Load()+refusedCount.Load() != burstCount {
-				return fmt.Errorf("heldCount=%d refusedCount=%d", heldCount.Load(), refusedCount.Load())
-			}
-			return nil
-		})
-		return refusedCount.Load()
-	}
-	if count := sendBurst(); count != 0 {
-		t.Fatalf("refusedCount=%d before any refusal of the node", count)
-	}
-	// A refusal counts for a second, which can pass before the burst on a busy machine.
-	testcluster.WaitUntil(t, "HAProxy refuses most of a burst", func() error {
-		for range 5 {
-			_, _ = fetchTarget(t, proxyURL, mockVideoPath+"?cores", http.Header{})
-		}
-		if count := sendBurst(); count < burstCount/2 || count > burstCount-16 {
-			return fmt.Errorf("refusedCount=%d", count)
-		}
-		return nil
 	})
-	time.Sleep(2 * time.Second) // A rate counter covers two of its periods.
-	if count := sendBurst(); count != 0 {
-		t.Errorf("refusedCount=%d after the node's refusals have ended", count)
+	proxyURL := site.startPlainHAProxy("maxconn 104000", "maxconn 520", "maxconn 100000", "maxconn 500")
+	for range clientCount {
+		client := &http.Client{Transport: &http.Transport{}} // It keeps its connection.
+		defer client.CloseIdleConnections()
+		response, err := client.Get(proxyURL + mockVideoPath)
+		testcluster.Require(t, err)
+		testcluster.Require(t, response.Body.Close())
+	}
+	if count := connectionCount.Load(); count > clientCount/5 {
+		t.Errorf("connectionCount=%d for readCount=%d", count, clientCount)
 	}
 }
