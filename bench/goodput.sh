@@ -9,7 +9,7 @@
 #   GENERATOR=PATH          the coralreel binary that sends the load (default SERVER_BINARY)
 #   SERVER_CORES=0-3        the cores of all nodes and controllers
 #   GENERATOR_CORES=4-31    the cores of the generators, which need about five times as many
-#   PROXY_CORES=LIST        the cores of the proxies (default GENERATOR_CORES)
+#   PROXY_CORES='4 5 6-7'   the cores of each region's proxy, or one list for all (default GENERATOR_CORES)
 #   BENCH_FLAGS='...'       further flags of `coralreel bench`
 #   RESULT_DIRECTORY=PATH   keeps each run's whole report there, as text and as JSON
 #   BASE_PORT=0             the cluster's first port; 0 finds free ones
@@ -25,6 +25,7 @@ shift 3
 generator=${GENERATOR:-$server}
 server_cores=${SERVER_CORES:-0-3} generator_cores=${GENERATOR_CORES:-4-31}
 regions=(east central west) # Each has one generator, which opens up to 16,000 connections.
+read -ra proxy_cores <<<"${PROXY_CORES:-$generator_cores}"
 read -ra bench_flags <<<"${BENCH_FLAGS:-}"
 if [[ $size == small ]]; then
 	cache_bytes=48MiB warm_up=5s library_flags=(--reserve-videos 1500 --cold-videos 30000)
@@ -62,7 +63,7 @@ prepare_variant() {
 		variant_flags=(--region east --proxy "$(list_values url "$CORALREEL_DIR/cluster.json" | sed -n 1p)")
 		;;
 	haproxy | nginx)
-		taskset -c "${PROXY_CORES:-$generator_cores}" "$(dirname "$0")/localproxy.sh" \
+		taskset -c "${proxy_cores[$2]:-${proxy_cores[0]}}" "$(dirname "$0")/localproxy.sh" \
 			"$generator" "$1" "$region" "$port" "$directory/$region" >&2 &
 		sleep 0.5
 		variant_flags=(--region "$region" --proxy "http://127.0.0.1:$port")

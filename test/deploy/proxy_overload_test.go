@@ -12,23 +12,47 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
+// connectionCounter counts the connections on which mock nodes get requests.
+type connectionCounter struct {
+	addresses sync.Map
+	count     atomic.Int64
+}
+
+func (counter *connectionCounter) recordRequest(nodeName string, request *http.Request) {
+	_, isReused := counter.addresses.LoadOrStore(nodeName+request.RemoteAddr, true)
+	if !isReused {
+		counter.count.Add(1)
+	}
+}
+
 func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 	t.Parallel()
+	const readCount = 60
+	var connections connectionCounter
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == mockVideoPath && strings.HasPrefix(nodeName, "east") {
 			writer.Header().Set("Refusal-Cause", request.URL.RawQuery)
 			writer.Header().Set("Retry-After", "2")
 			writer.WriteHeader(http.StatusServiceUnavailable)
+			if request.Header.Get("Empty-Refusal") == "" {
+				_, _ = writer.Write([]byte("{}"))
+			}
+			connections.recordRequest(nodeName, request)
 		}
 	}).withMockRoutes()
 	proxyURL := site.startPlainNginx("25ms", "20s")
-	response, _ := fetchTarget(t, proxyURL, mockVideoPath+"?cores", http.Header{})
-	header := response.Header
-	if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
-		header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
-		t.Errorf("expected the node's refusal: status=%d header=%v", response.StatusCode, header)
+	for range readCount {
+		response, _ := fetchTarget(t, proxyURL, mockVideoPath+"?cores", http.Header{})
+		header := response.Header
+		if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
+			header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
+			t.Fatalf("expected the node's refusal: status=%d header=%v", response.StatusCode, header)
+		}
 	}
-	response, _ = fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
+	if count := connections.count.Load(); count > readCount/2 {
+		t.Errorf("connectionCount=%d for readCount=%d", count, readCount)
+	}
+	response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("status=%d after a 503 without a cause, expected the other region's 200", response.StatusCode)
 	}
@@ -37,12 +61,10 @@ func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 func TestHAProxyReusesConnectionsBesideManyClients(t *testing.T) {
 	t.Parallel()
 	const clientCount = 400
-	var connections sync.Map // by the proxy's address
-	var connectionCount atomic.Int64
+	var connections connectionCounter
 	site := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
-		_, isReused := connections.LoadOrStore(nodeName+request.RemoteAddr, true)
-		if !isReused && request.URL.Path == mockVideoPath {
-			connectionCount.Add(1)
+		if request.URL.Path == mockVideoPath {
+			connections.recordRequest(nodeName, request)
 		}
 	})
 	proxyURL := site.startPlainHAProxy("maxconn 104000", "maxconn 520", "maxconn 100000", "maxconn 500")
@@ -53,7 +75,7 @@ func TestHAProxyReusesConnectionsBesideManyClients(t *testing.T) {
 		testcluster.Require(t, err)
 		testcluster.Require(t, response.Body.Close())
 	}
-	if count := connectionCount.Load(); count > clientCount/5 {
+	if count := connections.count.Load(); count > clientCount/5 {
 		t.Errorf("connectionCount=%d for readCount=%d", count, clientCount)
 	}
 }

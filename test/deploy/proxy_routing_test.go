@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -131,12 +130,10 @@ func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
 // Each new connection to a node costs a TLS handshake.
 func TestProxiesReuseConnectionsForHealthChecks(t *testing.T) {
 	t.Parallel()
-	var connections sync.Map // by the proxy's address
-	var checkCount, connectionCount atomic.Int64
+	var connections connectionCounter
+	var checkCount atomic.Int64
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if _, isReused := connections.LoadOrStore(nodeName+request.RemoteAddr, true); !isReused {
-			connectionCount.Add(1)
-		}
+		connections.recordRequest(nodeName, request)
 		if strings.HasPrefix(request.URL.Path, "/healthz") {
 			checkCount.Add(1)
 		}
@@ -146,7 +143,7 @@ func TestProxiesReuseConnectionsForHealthChecks(t *testing.T) {
 	checkConnectionCount := func(name string) {
 		waitUntilAtLeast(t, &checkCount, minCheckCount)
 		checkCount.Store(0)
-		if count := connectionCount.Swap(0); count > minCheckCount/2 {
+		if count := connections.count.Swap(0); count > minCheckCount/2 {
 			t.Errorf("proxy=%s: connectionCount=%d for checkCount=%d", name, count, minCheckCount)
 		}
 	}

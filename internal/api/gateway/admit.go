@@ -26,9 +26,16 @@ type encodedRefusal struct {
 	body   []byte
 }
 
+// refusalCauseField tells a proxy not to repeat the read in another region.
+var refusalCauseField = [2]string{"Refusal-Cause", "cores"}
+
+// emptyRefusal is for a proxy that writes the problem document itself.
+var emptyRefusal = encodedRefusal{
+	fields: [][2]string{refusalCauseField, {"Content-Length", "0"}, {"Cache-Control", "no-store"}, {"Retry-After", "1"}},
+}
+
 func encodeRefusal() (refusal encodedRefusal) {
-	// A proxy must not repeat this read in another region, and should limit its reads to this node.
-	refusal.fields = [][2]string{{"Refusal-Cause", "cores"}}
+	refusal.fields = [][2]string{refusalCauseField}
 	refusal.body = httputil.EncodeProblem(http.StatusServiceUnavailable, errNoCores.Error(), func(name, value string) {
 		refusal.fields = append(refusal.fields, [2]string{name, value})
 	})
@@ -70,7 +77,7 @@ func (read *videoRead) admitView(part byteRange) bool {
 	if !isCached && !gate.AdmitRequest(admission.ClassHot, read.id.GetHash()) {
 		return false
 	}
-	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)
+	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), read.id.GetHash(), part.end)
 }
 
 // isCacheMiss looks only at the first and the last chunk of part.
@@ -95,10 +102,14 @@ func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 	read.timing.err = errNoCores
 	read.writer.WriteStatus(http.StatusServiceUnavailable)
 	read.writeTraceFields()
-	for _, field := range server.refusal.fields {
+	refusal := &server.refusal
+	if read.request.NeedsEmptyRefusal {
+		refusal = &emptyRefusal
+	}
+	for _, field := range refusal.fields {
 		read.writer.WriteField(field[0], jitterField(field[0], field[1], errNoCores))
 	}
-	finishResponse(read.request, read.writer, server.refusal.body)
+	finishResponse(read.request, read.writer, refusal.body)
 	return true
 }
 

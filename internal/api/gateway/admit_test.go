@@ -133,6 +133,17 @@ func TestOverloadedNodeServesOnlyHitsAndViewsInProgress(t *testing.T) {
 		if min(refusedCounts["read"], refusedCounts["upload"]) < 80 || fetchCount != videoCount-refusedCounts["read"] || len(retryDelays) != 6 {
 			t.Errorf("refusedCounts=%v fetchCount=%d retryDelays=%v", refusedCounts, fetchCount, retryDelays)
 		}
+		emptyRefusalCount := 0
+		for index := range videoCount {
+			path, _ := videos.addVideo(1000 + index)
+			actual := sendRequest(http.MethodGet, path+[]string{"", "?query"}[index%2], "Empty-Refusal: 1")
+			if actual.StatusCode == http.StatusServiceUnavailable && actual.ContentLength == 0 && actual.Header.Get("Refusal-Cause") == "cores" {
+				emptyRefusalCount++
+			}
+		}
+		if emptyRefusalCount < 80 {
+			t.Errorf("emptyRefusalCount=%d", emptyRefusalCount)
+		}
 		startedPath, _ := videos.addVideo(2 * videoid.ChunkBytes)
 		expectStatus(t, sendRequest(http.MethodGet, startedPath, "Range: bytes=300000-"), http.StatusPartialContent)
 	})

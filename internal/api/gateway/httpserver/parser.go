@@ -99,6 +99,8 @@ func applyField(name, value []byte, request *ReadRequest) bool {
 		return setOnce(&request.RequestID, value)
 	case isFieldName(name, "traceparent"):
 		return setOnce(&request.TraceParent, value)
+	case isFieldName(name, "empty-refusal"):
+		request.NeedsEmptyRefusal = true
 	}
 	return !isFieldName(name, "content-length") && !isFieldName(name, "transfer-encoding") && !isFieldName(name, "expect")
 }

@@ -25,6 +25,8 @@ type ReadRequest struct {
 	RequestID     string
 	TraceParent   string
 	ReceivedAt    time.Time
+	// NeedsEmptyRefusal is set by the field Empty-Refusal. nginx closes its connection to discard a body.
+	NeedsEmptyRefusal bool
 	// QueueTime is how long the request waited for its event loop before ReceivedAt.
 	QueueTime time.Duration
 	// IsAdmitted lets ServeReadOnLoop tell ServeRead that it has charged the request.
@@ -61,5 +63,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 		IfNoneMatch:   getField("If-None-Match"),
 		RequestID:     getField("X-Request-Id"),
 		TraceParent:   getField("Traceparent"),
+
+		NeedsEmptyRefusal: request.Header["Empty-Refusal"] != nil,
 	}, true
 }
