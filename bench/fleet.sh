@@ -50,6 +50,16 @@ start_cluster() {
 	"$binary" dev up --detach "$@" | sed -n 1p
 }
 
+# prepare_library polls the status, because a request per video would connect every node to the holders of all regions.
+prepare_library() {
+	"$binary" bench prepare --hot-videos 1000 --reserve-videos 100 --cold-videos $((100 * node_count)) --demote "${DEMOTE:-none}" >/dev/null
+	local hot_video_count=1
+	while [[ ${DEMOTE:-none} == none ]] && ((hot_video_count > 0)); do
+		sleep 10
+		hot_video_count=$("$binary" status --json | jq .hot_videos)
+	done
+}
+
 # run_mix LABEL WARM_UP
 run_mix() {
 	echo "nodes=$node_count $1: $("$binary" bench --brief --rate $((rate_per_node * node_count)) --warm-up "$2" --duration "${DURATION:-20s}")"
@@ -66,8 +76,7 @@ for nodes_per_region in "$@"; do
 	node_count=$((3 * nodes_per_region))
 	start_cluster --base-port 0 --nodes-per-region "$nodes_per_region" --set stripe.width=9 --set heat.half_life=2s \
 		--set cache.memory_bytes=16MiB "${up_flags[@]}"
-	"$binary" bench prepare --hot-videos 1000 --reserve-videos 100 --cold-videos $((100 * node_count)) \
-		--demote "${DEMOTE:-policy}" >/dev/null
+	prepare_library
 	run_mix load "${WARM_UP:-30s}"
 	measure_status
 	measure_idle_cost "after the load"

@@ -61,7 +61,8 @@ func TestStatusOfLargeCluster(t *testing.T) {
 
 func TestStatusListsStopSets(t *testing.T) {
 	current := &admin.Status{Cluster: status.Cluster{
-		ReportedBy: "a", Nodes: make([]status.Node, 3), Regions: []status.Region{{Name: "west"}},
+		ReportedBy: "a", Regions: []status.Region{{Name: "west"}},
+		Nodes:    []status.Node{{Machine: "a", IsReachable: true}, {Machine: "b", IsReachable: true}, {Machine: "c"}},
 		StopSets: []status.StopSet{{Region: "east", Machines: []string{"a", "b"}, Nodes: []string{"a-0", "b-0"}}},
 	}}
 	fixture := newAdminFixture(t, map[string]any{"/v1/status": current})
@@ -69,6 +70,12 @@ func TestStatusListsStopSets(t *testing.T) {
 	fixture.checkOutput("status --stop-sets", exitSuccess, "east    a b\n", "1 set.", "In no set: 1 node.", "No set in west")
 	fixture.checkOutput("status --stop-sets --json", exitSuccess, `"stop_sets":[{"region":"east","machines":["a","b"],"nodes":["a-0","b-0"]}]`)
 	fixture.checkOutput("status --stop-sets --node a", exitUsage, "cannot be combined")
+	stopped := *current
+	stopped.Nodes = []status.Node{{Machine: "a", IsReachable: true}, {Machine: "b"}}
+	fixture = newAdminFixture(t, map[string]any{"/v1/status": stopped})
+	if output := fixture.checkOutput("status", exitSuccess); strings.Contains(output, "together") {
+		t.Errorf("a stopped machine counts as one that can stop:\n%s", output)
+	}
 	fixture = newAdminFixture(t, map[string]any{"/v1/status": map[string]string{"reported_by": "a"}})
 	fixture.checkOutput("status --stop-sets", exitFailure, "node=a runs a release without stop sets")
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -29,11 +30,18 @@ func runStopSets(command *cobra.Command, flags *clientFlags) error {
 	return flags.printLine(command.OutOrStdout(), current, formatStopSets(current))
 }
 
-// formatSafeToStop mentions the stop sets only if one of them has several machines.
+// formatSafeToStop mentions the stop sets only if one of them has several running machines.
 func formatSafeToStop(current admin.Status) string {
+	isRunning := map[string]bool{}
+	for index := range current.Nodes {
+		if node := &current.Nodes[index]; node.IsReachable {
+			isRunning[node.Machine] = true
+		}
+	}
 	maxMachineCount := 0
 	for _, set := range current.StopSets {
-		maxMachineCount = max(maxMachineCount, len(set.Machines))
+		running := slices.DeleteFunc(slices.Clone(set.Machines), func(machine string) bool { return !isRunning[machine] })
+		maxMachineCount = max(maxMachineCount, len(running))
 	}
 	if maxMachineCount < 2 {
 		return current.Health.SafeToStop

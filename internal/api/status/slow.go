@@ -68,6 +68,20 @@ func listSlowNeighbors(view peer.View) (slow []clustermap.NodeIndex) {
 	return slow
 }
 
+// findSlowNodes applies isSlow only to the nodes that some report names, because each call visits every report.
+func (reports nodeReports) findSlowNodes(clusterMap *clustermap.Map) map[clustermap.NodeIndex]bool {
+	isSlow := map[clustermap.NodeIndex]bool{}
+	for _, report := range reports {
+		for _, node := range report.SlowNeighbors {
+			_, isReachable := reports[node]
+			if _, isJudged := isSlow[node]; isReachable && !isJudged {
+				isSlow[node] = reports.isSlow(clusterMap, node)
+			}
+		}
+	}
+	return isSlow
+}
+
 // isSlow reports whether most of the reachable neighbors of node get late answers from it. One
 // observer does not suffice, because all peers of a slow machine seem late to it. They also avoid a node that
 // refuses reads until it has caught up, which is not slow.

@@ -160,6 +160,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		cluster.Regions = append(cluster.Regions, Region{Name: name})
 	}
 	viewRates := map[string]float64{}
+	isSlow := reports.findSlowNodes(clusterMap)
 	for _, member := range members {
 		node := clusterMap.Nodes[member]
 		report, isReachable := reports[member]
@@ -178,7 +179,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
 			IsReachable: isReachable, IsSafeToStop: isSafeToStop(node.Machine), Report: report.Report,
-			IsSlow: isReachable && reports.isSlow(clusterMap, member),
+			IsSlow: isSlow[member],
 			Cell:   node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
 			NewestFormatVersion: report.NewestFormatVersion,
 		})
