@@ -105,6 +105,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)
 - [Changing settings without a restart](cluster-settings.md)
+- [Audit lines, token names and parallel deletes](audit-lines.md)
 - [Changing addresses, weights and controllers](changing-members.md)
 - [Kubernetes: repeatable formatting, and manifests](kubernetes.md)
 - [Moving a working region](moving-a-region.md)

@@ -11,9 +11,10 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
-// A delete is one round trip between regions, so its rate follows the concurrency: see journal/audit-lines.md.
+// A delete is one round trip between regions, so its rate follows the concurrency. Nodes do not pace deletes,
+// so the default is the highest measured value that kept reads within their limits: see journal/audit-lines.md.
 const (
-	defaultDeleteConcurrency = 256
+	defaultDeleteConcurrency = 64
 	maxDeleteConcurrency     = 4096
 )
 
