@@ -25,6 +25,10 @@ Now a controller reports a problem while etcd counts a removed voter, and the co
 A running member keeps its Raft streams when its peer URL changes, so three mistyped moves could all succeed and fail together at the next restart.
 A move therefore needs a stopped controller. A node need not be stopped if it answers at the new address, which allows a change from IP addresses to DNS names without a restart.
 
+**Another wrong guess.** A node that does not answer may only be paused or cut off. When it returned after its move, it was still a gateway, and counted its own replica toward an upload, where no peer could find it.
+A node whose address changes now calls the new one, and if another process answers, it refuses requests as a removed node does. It does not exit, because its service would restart it.
+The check is not made at every start, so restarting such a process defeats it.
+
 ## Certificates
 
 Peer certificates name processes, not hosts, so a move needs no new one. Only a node's HTTP certificate names its host, and `init --update` reissues it.

@@ -152,6 +152,7 @@ func (process *process) run(ctx context.Context) (err error) {
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
 		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
+		IsSuperseded:    process.agent.IsSuperseded,
 		MaxStorageRatio: configuration.Heat.MaxStorageRatio,
 		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: halfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,

@@ -58,6 +58,7 @@ type Agent struct {
 	name               string
 	index              clustermap.NodeIndex
 	region             int
+	initialAddress     string // in the map that Open loaded
 	store              *mapstore.Store
 	logger             *slog.Logger
 	canStore           func() bool
@@ -70,6 +71,7 @@ type Agent struct {
 	moveEnds       atomic.Pointer[[]placement.MoveEnd]
 	freeBytes      atomic.Pointer[int64]
 	storedBytes    atomic.Int64
+	isSuperseded   atomic.Bool
 	isMeasuring    atomic.Bool
 	confirmedEpoch atomic.Uint64
 	isRelayed      prometheus.Gauge
@@ -109,6 +111,7 @@ func Open(options Options) (*Agent, error) {
 			options.NodeName, current.Epoch, options.BootstrapMapPath)
 	}
 	agent.store, agent.index, agent.region = store, index, current.Nodes[index].Region
+	agent.initialAddress = current.Nodes[index].Address
 	agent.registerMetrics(promauto.With(options.Registerer))
 	return agent, nil
 }

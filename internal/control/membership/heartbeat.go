@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
@@ -18,12 +19,10 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 	a.caller.Store(&caller)
 	// Fetches and measurements run apart from heartbeats, so a slow disk or a large map cannot make the node look dead.
 	announcements := make(chan announcement, 1)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		a.fetchAnnouncedMaps(ctx, announcements)
-	}()
-	defer func() { <-stopped }()
+	var background sync.WaitGroup
+	background.Go(func() { a.fetchAnnouncedMaps(ctx, announcements) })
+	background.Go(func() { a.watchOwnAddress(ctx, caller) })
+	defer background.Wait()
 	defer close(announcements)
 
 	go a.store.MaintainDiskVersion(ctx) // A stalled disk must not delay the shutdown, so nothing waits for it.

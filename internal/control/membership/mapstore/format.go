@@ -15,6 +15,7 @@ func (s *Store) GetState() protocol.MapState {
 		EpochMessage:        protocol.EpochMessage{Epoch: current.Epoch},
 		FormatVersion:       current.FormatVersion,
 		NewestFormatVersion: clustermap.NewestFormatVersion,
+		Incarnation:         s.incarnation,
 	}
 }
 

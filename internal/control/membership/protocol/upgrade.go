@@ -5,11 +5,12 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/audit"
 )
 
-// MapState answers MethodGetEpoch and MethodPrepareUpgrade. Release 0.4.0 omits both versions.
+// MapState answers MethodGetEpoch and MethodPrepareUpgrade. Release 0.4.0 sends only the epoch.
 type MapState struct {
 	EpochMessage
 	FormatVersion       clustermap.FormatVersion `json:"format_version"`        // Of the process's map.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version"` // Of the process's release.
+	Incarnation         uint64                   `json:"incarnation"`           // Random for each run of the process.
 }
 
 // Preparation asks a process to keep the releases that do not support FormatVersion from starting on its disks.
