@@ -70,7 +70,8 @@ func (t *Table) RestoreEntries(data []byte, encodedAt Time) error {
 		if stored := t.findEntry(restored.key); stored == nil {
 			t.insertEntry(restored, encodedAt)
 		} else if restored.getEvictionScore(encodedAt) > stored.getEvictionScore(encodedAt) {
-			*stored = restored
+			stored.updatedAt = restored.updatedAt
+			stored.counts = restored.counts
 		}
 	}
 	return nil

@@ -57,6 +57,7 @@ type entry struct {
 	key       uint64
 	updatedAt Time
 	counts    [ScaleCount]float32 // as of updatedAt
+	next      link                // in its bucket
 }
 
 func (e *entry) isExpired(now Time) bool {

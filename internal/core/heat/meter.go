@@ -31,6 +31,9 @@ func (meter *RateMeter) AddViews(key uint64, views float64, now time.Time) {
 	}
 }
 
+// PrefetchKeys is Table.PrefetchKeys.
+func (meter *RateMeter) PrefetchKeys(keys []uint64) { meter.table.PrefetchKeys(keys) }
+
 // GetViewsPerSecond returns the rate of key, which is 0 from 80 s after its last view.
 func (meter *RateMeter) GetViewsPerSecond(key uint64, now time.Time) float64 {
 	return meter.table.GetHeat(key, meter.convertTime(now)).Counts[ScaleShort] * math.Ln2 / meterHalfLife.Seconds()

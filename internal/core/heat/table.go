@@ -11,7 +11,7 @@ const evictionSampleCount = 8
 // entriesPerProbationEntry is the size of a table divided by that of its probation table.
 const entriesPerProbationEntry = 16
 
-// Table maps video keys to their heat. An entry takes about 70 bytes.
+// Table maps video keys to their heat. An entry takes about 50 bytes.
 //
 // A full table refuses a key that is colder than the entries which it samples. Such a key counts its views in a small
 // probation table, which refuses none, and moves to the main table once it is hot enough. So a new video always gets
@@ -19,14 +19,14 @@ const entriesPerProbationEntry = 16
 type Table struct {
 	maxEntryCount int
 	entries       []entry
-	indexes       map[uint64]int32 // entries[indexes[key]].key == key
-	random        rand.PCG         // fixed seed: equal inputs give equal tables
-	probation     *Table           // nil until the first refusal; shares no key with this table
+	buckets       []link   // each entry is in the chain of getBucket(key)
+	random        rand.PCG // fixed seed: equal inputs give equal tables
+	probation     *Table   // nil until the first refusal; shares no key with this table
 }
 
 // NewTable returns an empty table that grows to at most maxEntryCount entries.
 func NewTable(maxEntryCount int) *Table {
-	return &Table{maxEntryCount: max(1, maxEntryCount), indexes: map[uint64]int32{}, random: *rand.NewPCG(1, 2)}
+	return &Table{maxEntryCount: max(1, maxEntryCount), buckets: make([]link, 1), random: *rand.NewPCG(1, 2)}
 }
 
 // GetEntryCount returns the number of videos that have an entry, without those on probation.
@@ -43,7 +43,7 @@ func (t *Table) GetHeat(key uint64, now Time) Heat {
 }
 
 func (t *Table) findEntry(key uint64) *entry {
-	if index, ok := t.indexes[key]; ok {
+	if index, ok := t.findIndex(key); ok {
 		return &t.entries[index]
 	}
 	if t.probation != nil {
@@ -55,7 +55,7 @@ func (t *Table) findEntry(key uint64) *entry {
 // AddViews adds views, which must be positive and finite, to every scale of key.
 // It reports whether key had no entry.
 func (t *Table) AddViews(key uint64, views float64, now Time) (isNew bool) {
-	if index, ok := t.indexes[key]; ok {
+	if index, ok := t.findIndex(key); ok {
 		t.entries[index].addViews(views, now)
 		return false
 	}
@@ -75,15 +75,16 @@ func (t *Table) RemoveKey(key uint64) {
 	if t.probation != nil {
 		t.probation.RemoveKey(key)
 	}
-	index, ok := t.indexes[key]
+	index, ok := t.findIndex(key)
 	if !ok {
 		return
 	}
-	lastIndex := len(t.entries) - 1
-	t.entries[index] = t.entries[lastIndex]
-	t.indexes[t.entries[index].key] = index
+	lastIndex := int32(len(t.entries) - 1)
+	t.unlinkEntry(lastIndex)
+	if index != lastIndex {
+		t.replaceEntry(index, t.entries[lastIndex])
+	}
 	t.entries = t.entries[:lastIndex]
-	delete(t.indexes, key)
 }
 
 // insertEntry stores an entry whose key is absent: on probation if the table is full
@@ -105,8 +106,7 @@ func (t *Table) insertEntry(added entry, now Time) {
 			return
 		}
 	}
-	t.indexes[added.key] = int32(len(t.entries))
-	t.entries = append(t.entries, added)
+	t.pushEntry(added)
 }
 
 func (t *Table) insertOnProbation(added entry, now Time) {
@@ -122,9 +122,9 @@ func (t *Table) insertOnProbation(added entry, now Time) {
 }
 
 func (t *Table) replaceEntry(index int32, added entry) {
-	delete(t.indexes, t.entries[index].key)
-	t.indexes[added.key] = index
+	t.unlinkEntry(index)
 	t.entries[index] = added
+	t.linkEntry(index)
 }
 
 func (t *Table) sampleIndex() int32 {

@@ -98,6 +98,9 @@ func (e *Engine) RecordViews(video Video, views float64, now time.Time) {
 	}
 }
 
+// PrefetchHeat loads the heat of the videos with the given Video.Key into the processor's cache.
+func (e *Engine) PrefetchHeat(keys []uint64) { e.table.PrefetchKeys(keys) }
+
 // ShouldPromote reports whether this region should store replicas of a video that it has none of.
 func (e *Engine) ShouldPromote(video Video, now time.Time) bool {
 	return e.decidePromotion(video, now).needsReplicas()

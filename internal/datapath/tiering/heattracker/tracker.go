@@ -29,6 +29,8 @@ const (
 	// releaseLeadIntervals is policy.Config.ReleaseLeadTime in evaluation intervals: one each for the report of the last read,
 	// the scan that finds the replica due, the scan that starts its release, and the release.
 	releaseLeadIntervals = 4
+	// prefetchCount is the number of a report's entries whose heat is loaded together. It fits the first-level cache.
+	prefetchCount = 64
 )
 
 // Options are the dependencies and the settings of a Tracker.
@@ -126,6 +128,9 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 	now := time.Now()
 	tracker.isChanged = true
 	for index := range entries {
+		if index%prefetchCount == 0 {
+			tracker.prefetchHeatLocked(entries[index:min(index+prefetchCount, len(entries))])
+		}
 		entry := &entries[index]
 		tracker.currentRates.AddViews(entry.ID.GetHash(), float64(entry.Views), now)
 		if reset, isReset := tracker.resets[pin.GetKey(entry.ID)]; isReset && now.Sub(reset.appliedAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
@@ -139,6 +144,15 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 		}
 	}
 	return hotIDs
+}
+
+func (tracker *Tracker) prefetchHeatLocked(entries []wire.Heat) {
+	keys := make([]uint64, 0, prefetchCount)
+	for index := range entries {
+		keys = append(keys, entries[index].ID.GetHash())
+	}
+	tracker.currentRates.PrefetchKeys(keys)
+	tracker.engine.PrefetchHeat(keys)
 }
 
 // ShouldRelease reports whether this region no longer needs replica.
