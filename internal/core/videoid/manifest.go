@@ -38,7 +38,7 @@ type Manifest []byte
 var hashers = sync.Pool{New: func() any { return blake3.New(DigestBytes, nil) }}
 
 // ComputeDigest returns the digest of a chunk or of a manifest.
-func ComputeDigest(data []byte) (digest Digest) {
+func ComputeDigest(data []byte) Digest {
 	if len(data) <= 2*serialHashBytes {
 		return blake3.Sum256(data)
 	}
@@ -48,8 +48,7 @@ func ComputeDigest(data []byte) (digest Digest) {
 	for part := range slices.Chunk(data, serialHashBytes) {
 		_, _ = hasher.Write(part) // A hash.Hash never fails.
 	}
-	hasher.Sum(digest[:0])
-	return digest
+	return Digest(hasher.Sum(nil))
 }
 
 // BuildManifest returns the manifest and the root digest for the digests of all chunks.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/prefetch"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -96,6 +97,7 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 		message.view.RecordLatency(message.node, message.shardBytes, now-message.sentAt)
 		message.view.RecordDiskBacklog(message.node, response.DiskBacklog)
 	}
+	message.prefetchMachines()
 	rangeCount := len(message.request.Ranges) / len(message.calls)
 	for index, ended := range message.calls {
 		fetch := ended.fetch
@@ -121,6 +123,24 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 		response.Release()
 	}
 	message.fetcher.shardMessages.Put(message)
+}
+
+// prefetchMachines loads the state that HandleReply changes. A round trip has evicted it from the processor's cache.
+func (message *shardMessage) prefetchMachines() {
+	for _, ended := range message.calls {
+		prefetch.LoadValue(ended)
+	}
+	for _, ended := range message.calls {
+		if ended.fetch != nil {
+			prefetch.LoadValue(ended.fetch)
+		}
+	}
+	for _, ended := range message.calls {
+		if fetch := ended.fetch; fetch != nil {
+			prefetch.LoadValue(fetch.calls[len(fetch.calls)-1])
+			prefetch.LoadValue(&fetch.machine.plan.sources[ended.tag])
+		}
+	}
 }
 
 // StartShardRead implements driver.

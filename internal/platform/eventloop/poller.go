@@ -145,6 +145,13 @@ func (poller *poller) pollEvents(readySince Instant) {
 func (poller *poller) queueEvents(events []unix.EpollEvent) {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
+	// These loads overlap their cache misses, whereas each atomic addition below would wait for its own.
+	for _, event := range events {
+		if socket := poller.sockets[event.Fd]; socket != nil {
+			socket.input.eventCount.Load()
+			socket.hasHangUp.Load()
+		}
+	}
 	for _, event := range events {
 		socket := poller.sockets[event.Fd]
 		if socket == nil {

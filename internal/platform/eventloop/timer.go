@@ -21,6 +21,7 @@ func (loop *Loop) SetTimer(timer *Timer, dueAt Instant) {
 	if timer.position == 0 {
 		heap.Push(&loop.timers, timer)
 	} else {
+		loop.timers[timer.position-1].dueAt = dueAt
 		heap.Fix(&loop.timers, timer.position-1)
 	}
 }
@@ -41,7 +42,13 @@ func (loop *Loop) runDueTimers() {
 }
 
 // timerHeap implements heap.Interface.
-type timerHeap []*Timer
+type timerHeap []timerEntry
+
+// timerEntry repeats Timer.dueAt, so that a comparison causes no cache miss in the timer's owner.
+type timerEntry struct {
+	dueAt Instant
+	timer *Timer
+}
 
 func (timers timerHeap) getNextDueTime() Instant {
 	if len(timers) == 0 {
@@ -56,20 +63,20 @@ func (timers timerHeap) Less(left, right int) bool { return timers[left].dueAt <
 
 func (timers timerHeap) Swap(left, right int) {
 	timers[left], timers[right] = timers[right], timers[left]
-	timers[left].position = left + 1
-	timers[right].position = right + 1
+	timers[left].timer.position = left + 1
+	timers[right].timer.position = right + 1
 }
 
 func (timers *timerHeap) Push(element any) {
 	timer := element.(*Timer)
-	*timers = append(*timers, timer)
+	*timers = append(*timers, timerEntry{timer.dueAt, timer})
 	timer.position = len(*timers)
 }
 
 func (timers *timerHeap) Pop() any {
 	lastIndex := len(*timers) - 1
-	timer := (*timers)[lastIndex]
-	(*timers)[lastIndex] = nil
+	timer := (*timers)[lastIndex].timer
+	(*timers)[lastIndex] = timerEntry{}
 	*timers = (*timers)[:lastIndex]
 	timer.position = 0
 	return timer
