@@ -152,3 +152,8 @@ The first run of each unrouted mix failed 8 to 14% of its reads. Twelve nodes on
 At 170 reads/s and 1.26 cores it refused 67, and 0.4.0 failed 5. The backlog of large views was a wrong guess for the cause: with a `backlogWaitTime` of 2 s, two runs at 220 reads/s refused 276 and 107, against 252 and 15.
 
 `BenchmarkUploadAndDemotion` exceeded its budgets of 950 and 16,000 allocations per video in two runs on busy machines: 1,093 to 1,114 for small videos, and 17,998 to 18,263 at real size. So did 0.4.0 in one, with 1,160 and 16,743.
+
+## Real-size hits, with both releases running at once
+
+Alternating runs on a busy host left it open whether hits had become slower than in 0.4.0. So two clusters of nine nodes each served 100 hits a second at the same time, on the same four cores.
+In four runs of 12 s, this version gave 4.7, 4.7, 5.1 and 5.0 GB per CPU-second, and 0.4.0 gave 4.8, 5.2, 5.4 and 5.3. **Hits cost about 6% more at that load.** The cause was not isolated.
