@@ -214,6 +214,7 @@ func (process *process) followMap(dataPath *datapath.Node) {
 	}
 	previous := process.agent.GetMap()
 	process.agent.Subscribe(func(current *clustermap.Map) {
+		process.transport.DisconnectMovedPeers()
 		dataPath.HandleMapChange(previous)
 		previous = current
 		connectCell()

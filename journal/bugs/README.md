@@ -200,6 +200,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Full disks kept a node from following the map](membership/map-on-full-disks.md)
 - [A move ended before its new holder had saved its state](membership/move-ended-with-unsaved-state.md)
 - [A slot move waited for the leaving node's former coordinator rank](membership/move-waits-for-former-rank.md)
+- [A moved process kept answering at its former address](membership/moved-process-kept-connections.md)
 - [A changed move made healthy holders withhold their fragments](membership/moving-slots-stopped-serving.md)
 - [One dead machine blocked new groups in a cluster of replaced nodes](membership/new-groups-after-replacements.md)
 - [A rebuilt region gave a cell too little capacity](membership/rebuilt-region-undersized-cell.md)

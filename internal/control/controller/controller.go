@@ -129,6 +129,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		_ = listener.Close()
 		return err
 	}
+	c.store.Subscribe(func(*clustermap.Map) { c.transport.DisconnectMovedPeers() })
 	c.logger.Info("controller started", "address", listener.Addr().String(), "epoch", c.store.GetMap().Epoch)
 
 	tasks, ctx := errgroup.WithContext(ctx)

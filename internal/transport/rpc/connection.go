@@ -16,6 +16,8 @@ type session struct {
 	socket *socket
 	// formatVersion is the highest one that both processes support.
 	formatVersion clustermap.FormatVersion
+	// dialedAddress is empty for an accepted connection.
+	dialedAddress string
 }
 
 // sliceBytes is what one job reads or writes before the jobs of other connections get their turn.

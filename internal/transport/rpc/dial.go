@@ -80,7 +80,11 @@ func (peer *peer) dial(ctx context.Context, route Route) (*session, time.Duratio
 	defer peer.answerDueAt.CompareAndSwap(int64(startedAt+slowProbeInterval), 0)
 	established, err := transport.runHandshake(handshakeCtx, raw, route.IsCrossRegion, tls.Client,
 		transport.options.Credentials.NewClientTLSConfig(peer.name))
-	return established, transport.readClock() - startedAt, err
+	if err != nil {
+		return nil, 0, err
+	}
+	established.dialedAddress = route.Address
+	return established, transport.readClock() - startedAt, nil
 }
 
 // openLocked creates the connection of class and dials it in the background. The dial has no timer,
@@ -117,6 +121,15 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 func (peer *peer) installSession(target *outbound, established *session, roundTrip time.Duration) {
 	now := peer.transport.readClock()
 	peer.mutex.Lock()
+	// The check holds the mutex, so either it or DisconnectMovedPeers sees a route that changed during the dial.
+	if peer.hasMoved(established) {
+		peer.mutex.Unlock()
+		_ = established.socket.Close()
+		if target != nil {
+			target.handleEnd(errPeerMoved)
+		}
+		return
+	}
 	if (target == nil || peer.connections[target.class] != target) && peer.needsConnectionLocked() {
 		peer.removeTimedOutLocked()
 		target = newOutbound(peer, ClassInteractive, now)
