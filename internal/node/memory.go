@@ -20,10 +20,26 @@ const (
 	// maxLiveHeapAge applies during a shortage. A node that refuses requests allocates too little to start a
 	// collection, and only a collection shows that the shortage has ended.
 	maxLiveHeapAge = time.Second
+	// replicaHeapBytes covers a replica's elements in the tables of its volume, of localstore and of the demotion scheduler.
+	replicaHeapBytes = 1 << 10
 )
 
+// indexEstimator computes admission.MemorySample.IndexBytes. One goroutine uses it.
+type indexEstimator struct {
+	getLocatorBytes, getCacheHeapBytes func() int64
+	countReplicas                      func() int
+	// peakRecordBytes never falls, because the tables keep their capacity when records leave.
+	peakRecordBytes int64
+}
+
+func (estimator *indexEstimator) estimateBytes() int64 {
+	recordBytes := estimator.getLocatorBytes() + int64(estimator.countReplicas())*replicaHeapBytes
+	estimator.peakRecordBytes = max(estimator.peakRecordBytes, recordBytes)
+	return estimator.peakRecordBytes + estimator.getCacheHeapBytes()
+}
+
 // sampleMemory also returns the number of completed garbage collections.
-func sampleMemory(locatorBytes int64) (sample admission.MemorySample, collectionCount uint64) {
+func sampleMemory(indexBytes int64) (sample admission.MemorySample, collectionCount uint64) {
 	values := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"},
 		{Name: "/gc/heap/live:bytes"},
@@ -34,7 +50,7 @@ func sampleMemory(locatorBytes int64) (sample admission.MemorySample, collection
 	}
 	metrics.Read(values)
 	sample = admission.MemorySample{
-		LiveHeapBytes: int64(values[1].Value.Uint64()), NonHeapBytes: int64(values[2].Value.Uint64()), LocatorBytes: locatorBytes,
+		LiveHeapBytes: int64(values[1].Value.Uint64()), NonHeapBytes: int64(values[2].Value.Uint64()), IndexBytes: indexBytes,
 	}
 	for _, heapClass := range values[3:] {
 		sample.NonHeapBytes -= int64(heapClass.Value.Uint64())
@@ -44,7 +60,7 @@ func sampleMemory(locatorBytes int64) (sample admission.MemorySample, collection
 
 // limitMemory passes the memory in use to gate until ctx ends. It also adapts the runtime's soft limit, unless the
 // operator has tuned the collector.
-func (process *process) limitMemory(ctx context.Context, gate *admission.Gate, getLocatorBytes func() int64) {
+func (process *process) limitMemory(ctx context.Context, gate *admission.Gate, getIndexBytes func() int64) {
 	var operatorLimitBytes int64
 	if os.Getenv("GOMEMLIMIT") != "" {
 		operatorLimitBytes = debug.SetMemoryLimit(-1) // A negative argument only reads the limit.
@@ -58,7 +74,7 @@ func (process *process) limitMemory(ctx context.Context, gate *admission.Gate, g
 		if gate.HasMemoryShortage() && time.Since(collectedAt) >= maxLiveHeapAge {
 			runtime.GC()
 		}
-		sample, collectionCount := sampleMemory(getLocatorBytes())
+		sample, collectionCount := sampleMemory(getIndexBytes())
 		if collectionCount != previousCollectionCount {
 			previousCollectionCount = collectionCount
 			collectedAt = time.Now()

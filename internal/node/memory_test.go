@@ -36,3 +36,28 @@ func TestMemoryShortageEndsWithoutFurtherAllocations(t *testing.T) {
 		}
 	})
 }
+
+func TestIndexesCauseNoMemoryShortage(t *testing.T) {
+	locatorBytes := int64(2 << 30)
+	replicaCount := 2 << 20
+	indexes := &indexEstimator{
+		getLocatorBytes:   func() int64 { return locatorBytes },
+		getCacheHeapBytes: func() int64 { return 2 << 30 },
+		countReplicas:     func() int { return replicaCount },
+	}
+	gate := admission.NewGate()
+	checkShortage := func(liveHeapBytes int64, expectsShortage bool) {
+		t.Helper()
+		gate.ObserveMemory(admission.MemorySample{LiveHeapBytes: liveHeapBytes, IndexBytes: indexes.estimateBytes()})
+		if gate.HasMemoryShortage() != expectsShortage {
+			t.Errorf("liveHeapBytes=%d locatorBytes=%d expectsShortage=%t", liveHeapBytes, locatorBytes, expectsShortage)
+		}
+	}
+	checkShortage(7<<30, false)
+	checkShortage(8<<30, true)
+
+	// The records leave, and the tables keep their capacity.
+	locatorBytes = 0
+	replicaCount = 0
+	checkShortage(7<<30, false)
+}

@@ -171,7 +171,10 @@ func (process *process) run(ctx context.Context) (err error) {
 	}
 	process.followMap(dataPath)
 	background.Go(dataPath.Run)
-	background.Go(func() { process.limitMemory(dataPathCtx, gate, store.EstimateLocatorBytes) })
+	indexes := &indexEstimator{
+		getLocatorBytes: store.EstimateLocatorBytes, getCacheHeapBytes: dataPath.Cache.EstimateHeapBytes, countReplicas: dataPath.Local.CountReplicas,
+	}
+	background.Go(func() { process.limitMemory(dataPathCtx, gate, indexes.estimateBytes) })
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() { neighbors.Run(dataPathCtx) })
 	background.Go(func() {

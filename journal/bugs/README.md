@@ -27,6 +27,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A failed reload emptied the replica table](reads/emptied-replica-table.md)
 - [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
 - [Hot reads queued behind cold reads, and behind other clients](reads/hot-reads-behind-cold-ones.md)
+- [Indexes counted as requests in progress, so a node refused for good](reads/indexes-used-memory-allowance.md)
 - [Open: starved nodes stay congested after the load has ended](reads/lasting-congestion.md)
 - [`HEAD`, `upload --resume` and a repeated `export` missed damage that no node had noticed](reads/latent-damage-confirmed.md)
 - [A node index from a newer map crashed a candidate](reads/node-index-from-newer-map.md)

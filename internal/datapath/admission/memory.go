@@ -2,7 +2,7 @@ package admission
 
 import "sync/atomic"
 
-// A node keeps its memory within 2 GiB, besides its cache and its locators. Each use has its own budget, so that
+// A node keeps its memory within 2 GiB, besides its cache and its indexes. Each use has its own budget, so that
 // none waits for another, but together the budgets exceed that allowance. So the node also measures their sum. Above
 // maxUsedMemoryBytes it refuses new uploads and cache misses, and its collector keeps garbage below maxSoftLimitBytes.
 //
@@ -17,17 +17,17 @@ const (
 	minGarbageDivisor = 12
 )
 
-// MemorySample describes the memory of the Go runtime, which excludes the cache.
+// MemorySample describes the memory of the Go runtime, which excludes the cached chunks.
 type MemorySample struct {
 	LiveHeapBytes      int64 // At the latest garbage collection.
 	NonHeapBytes       int64 // Stacks, fragmentation and the runtime's metadata.
-	LocatorBytes       int64 // The part of the heap that grows with the stored fragments.
+	IndexBytes         int64 // The part of the heap that grows with the stored records and the cache. No refusal frees it.
 	OperatorLimitBytes int64 // GOMEMLIMIT, or 0. It can only raise the allowance.
 }
 
 // GetUsedBytes returns the memory that counts toward the allowance, and that no collection would free.
 func (sample MemorySample) GetUsedBytes() int64 {
-	exemptBytes := max(sample.LocatorBytes, sample.OperatorLimitBytes-maxSoftLimitBytes)
+	exemptBytes := max(sample.IndexBytes, sample.OperatorLimitBytes-maxSoftLimitBytes)
 	return sample.LiveHeapBytes + sample.NonHeapBytes - exemptBytes
 }
 
@@ -37,7 +37,7 @@ func (sample MemorySample) IsNearShortage() bool { return sample.GetUsedBytes() 
 // ComputeSoftLimit returns the argument of debug.SetMemoryLimit. It allows garbage of half the live heap, if that fits.
 func (sample MemorySample) ComputeSoftLimit() int64 {
 	retainedBytes := sample.LiveHeapBytes + sample.NonHeapBytes
-	limitBytes := min(retainedBytes+sample.LiveHeapBytes/2, maxSoftLimitBytes+sample.LocatorBytes)
+	limitBytes := min(retainedBytes+sample.LiveHeapBytes/2, maxSoftLimitBytes+sample.IndexBytes)
 	return max(limitBytes, retainedBytes+sample.LiveHeapBytes/minGarbageDivisor, minSoftLimitBytes)
 }
 

@@ -5,8 +5,8 @@ import "testing"
 func TestSoftLimitAndShortageFollowTheMemoryInUse(t *testing.T) {
 	gate := NewGate()
 	for _, testCase := range []struct {
-		liveHeapMiB, locatorMiB, expectedLimitMiB int64
-		expectsShortage                           bool
+		liveHeapMiB, indexMiB, expectedLimitMiB int64
+		expectsShortage                         bool
 	}{
 		{40, 0, 576, false},
 		{800, 0, 1300, false},
@@ -16,7 +16,7 @@ func TestSoftLimitAndShortageFollowTheMemoryInUse(t *testing.T) {
 		{3180, 2000, 3792, false},
 		{3181, 2000, 3792, true},
 	} {
-		sample := MemorySample{LiveHeapBytes: testCase.liveHeapMiB << 20, NonHeapBytes: 100 << 20, LocatorBytes: testCase.locatorMiB << 20}
+		sample := MemorySample{LiveHeapBytes: testCase.liveHeapMiB << 20, NonHeapBytes: 100 << 20, IndexBytes: testCase.indexMiB << 20}
 		gate.ObserveMemory(sample)
 		limitMiB := sample.ComputeSoftLimit() >> 20
 		if limitMiB != testCase.expectedLimitMiB || gate.HasMemoryShortage() != testCase.expectsShortage {

@@ -104,6 +104,13 @@ func (local *Store) HasReplica(id videoid.ID) bool {
 	return local.replicas.positions.Find(&id) != nil
 }
 
+// CountReplicas returns the number of replicas on this node, without I/O.
+func (local *Store) CountReplicas() int {
+	local.replicas.mutex.RLock()
+	defer local.replicas.mutex.RUnlock()
+	return local.replicas.positions.CountEntries()
+}
+
 // FindReplica looks a replica up without I/O.
 func (local *Store) FindReplica(id videoid.ID) (Replica, bool) {
 	local.replicas.mutex.RLock()

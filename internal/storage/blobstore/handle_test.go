@@ -76,3 +76,22 @@ func TestCheckDirectoriesRefusesTwoPathsOfOneDirectory(t *testing.T) {
 	storetest.ExpectError(t, os.Symlink(options.FastDirectories[0], options.CapacityDirectories[0]), nil)
 	storetest.ExpectError(t, blobstore.CheckDirectories(options), blobstore.ErrInvalid)
 }
+
+func TestFailedVolumeCountsTowardLocatorBytes(t *testing.T) {
+	t.Parallel()
+	harness := newDiskHarness(t, blobstore.WithResidentLimit(1))
+	storetest.PutRecords(t, harness, storetest.NewRecords(0, 10, blobstore.KindFragment, 100)...)
+	expectedBytes := harness.EstimateLocatorBytes()
+	directory := harness.options.CapacityDirectories[0]
+	harness.expectSuccess(os.Rename(directory, directory+"-unmounted"))
+	go harness.RunProbes()
+	harness.waitUntilFailedCount(t, 1)
+	if actualBytes := harness.EstimateLocatorBytes(); actualBytes == 0 || actualBytes != expectedBytes {
+		t.Errorf("actualBytes=%d expectedBytes=%d", actualBytes, expectedBytes)
+	}
+
+	harness.restartWith(func() {})
+	if actualBytes := harness.EstimateLocatorBytes(); actualBytes != 0 {
+		t.Errorf("actualBytes=%d for a volume that was never opened", actualBytes)
+	}
+}

@@ -287,8 +287,12 @@ func (store *DiskStore) computeGCPercent() int {
 // EstimateLocatorBytes returns the heap that the locator tables of all volumes take, with their spare capacity.
 func (store *DiskStore) EstimateLocatorBytes() int64 { return store.countLocatorBytes() * 5 / 4 }
 
+// countLocatorBytes includes failed volumes, which keep their tables.
 func (store *DiskStore) countLocatorBytes() (tableBytes int64) {
-	for _, volume := range store.volumes.Load().listHealthy() {
+	for _, volume := range store.volumes.Load().volumes {
+		if volume.index == nil { // It was never opened.
+			continue
+		}
 		if usage := volume.index.getUsage(); !usage.isResident {
 			for kind, recordCount := range usage.RecordCounts {
 				if tableBytes += recordCount * tagBytes; !isUnlocatedKind(Kind(kind)) {

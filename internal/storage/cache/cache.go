@@ -39,6 +39,8 @@ type Cache struct {
 
 	limitBytes   atomic.Int64 // bounds usedBytes after Add
 	usedBytes    atomic.Int64
+	indexBytes   atomic.Int64 // the part of usedBytes that is entryOverheadBytes
+	ghostBytes   atomic.Int64 // the part of the capacity that is reserved for the ghost tables
 	sharedBytes  atomic.Int64
 	expiryCursor atomic.Uint64
 
@@ -151,7 +153,7 @@ func (cache *Cache) finishAdd(added *entry, destination allocation) {
 	defer cache.mutex.Unlock()
 	reserved.referenceCount.Add(-1)
 	reserved.liveCount--
-	cache.usedBytes.Add(-entryOverheadBytes)
+	cache.releaseEntryOverhead(1)
 	isObsolete := reserved.extent.arena != cache.arena || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation)
 	if !isObsolete {
 		cache.linkEntry(added, destination)
@@ -255,6 +257,15 @@ func (cache *Cache) Close() {
 
 // GetUsedBytes returns the memory of the cached and the pinned chunks, with their overhead.
 func (cache *Cache) GetUsedBytes() int64 { return cache.usedBytes.Load() }
+
+// EstimateHeapBytes returns about the live Go heap of the index and the ghost tables. The capacity includes it.
+func (cache *Cache) EstimateHeapBytes() int64 {
+	heapBytes := (cache.indexBytes.Load() + cache.ghostBytes.Load()) / 2 // The other half is for garbage.
+	for shardIndex := range cache.shards {
+		heapBytes += cache.shards[shardIndex].getBucketBytes()
+	}
+	return heapBytes
+}
 
 func (cache *Cache) removeAll() {
 	for shardIndex := range cache.shards {

@@ -31,7 +31,8 @@ func (cache *Cache) beginResize(capacityBytes int64) (stepCount int, err error) 
 	ghosts := ghostTable{windowBytes: capacityBytes}
 	victims := ghostTable{windowBytes: capacityBytes / victimWindowDivisor}
 	packedSegmentBytes := min(extentBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
-	reserveLimitBytes := capacityBytes - (ghosts.getGhostCount()+2*victims.getGhostCount())*ghostOverheadBytes
+	ghostBytes := (ghosts.getGhostCount() + 2*victims.getGhostCount()) * ghostOverheadBytes
+	reserveLimitBytes := capacityBytes - ghostBytes
 	limitBytes := reserveLimitBytes - packedSegmentBytes
 
 	cache.mutex.Lock()
@@ -45,6 +46,7 @@ func (cache *Cache) beginResize(capacityBytes int64) (stepCount int, err error) 
 	}
 	cache.replaceArena(nextArena)
 	cache.ghosts = ghosts
+	cache.ghostBytes.Store(ghostBytes)
 	cache.probation.victims = victims
 	cache.main.victims = victims
 	cache.packedSegmentBytes = packedSegmentBytes

@@ -109,3 +109,11 @@ func (shard *shard) listEntries() []*entry {
 	}
 	return entries
 }
+
+// getBucketBytes returns the size of the buckets, which never shrink.
+func (shard *shard) getBucketBytes() int64 {
+	const pointerBytes = 8
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	return int64(len(shard.buckets)) * pointerBytes
+}

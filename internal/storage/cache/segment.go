@@ -122,7 +122,7 @@ func (cache *Cache) retireSegment(retired *segment) {
 func (cache *Cache) takeEntries(source *segment) []*entry {
 	entries := source.entries
 	source.entries = nil
-	cache.usedBytes.Add(-int64(len(entries)) * entryOverheadBytes)
+	cache.releaseEntryOverhead(len(entries))
 	return entries
 }
 
@@ -134,7 +134,13 @@ func (cache *Cache) freeSegment(freed *segment) {
 
 func (cache *Cache) chargeEntryOverhead() {
 	usedBytes := cache.usedBytes.Add(entryOverheadBytes)
+	cache.indexBytes.Add(entryOverheadBytes)
 	cache.arena.limitSpares(cache.reserveLimitBytes - usedBytes)
+}
+
+func (cache *Cache) releaseEntryOverhead(entryCount int) {
+	cache.usedBytes.Add(-int64(entryCount) * entryOverheadBytes)
+	cache.indexBytes.Add(-int64(entryCount) * entryOverheadBytes)
 }
 
 // linkEntry makes destination, which has been written, the contents of linked.
