@@ -70,6 +70,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Chunk digest](digest.md)
 - [Placement without per-video metadata](placement.md)
 - [The size of a cell](cell-size.md)
+- [What a node costs among 48 and among 900 nodes](cost-by-cluster-size.md)
 - [Heat policy](heat-policy.md)
 - [The cost of a demotion](demotion-cost.md)
 - [Batching releases, and keeping the idle timeout](batched-releases.md)
@@ -112,6 +113,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Deployment, rotation and memory limits](deployment.md)
 - [TLS on the HTTP listeners by default](listener-tls.md)
 - [Counting the videos at risk](status.md)
+- [Machines that can stop together](stop-sets.md)
 - [One diagnosis, from current evidence](diagnosis.md)
 - [Export and import that keep the IDs](export-and-import.md)
 - [Restoring an export into any cluster](restore-anywhere.md)

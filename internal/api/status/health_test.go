@@ -277,7 +277,7 @@ func TestNodeIsSlowOnlyForMostOfItsNeighbors(t *testing.T) {
 		3: {}, 4: {}, 5: {},
 	}
 	for node := range reports {
-		if isSlow := reports.isSlow(clusterMap, node); isSlow != (node == 0) {
+		if isSlow := reports.findSlowNodes(clusterMap)[node]; isSlow != (node == 0) {
 			t.Errorf("node=%d isSlow=%t", node, isSlow)
 		}
 	}

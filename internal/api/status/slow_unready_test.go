@@ -14,7 +14,7 @@ func TestNodeThatCatchesUpIsNotReportedAsSlow(t *testing.T) {
 	}
 	for unreadyGroupCount, expected := range map[int64]bool{0: true, 1: false} {
 		reports[0] = nodeReport{Report: Report{UnreadyGroups: unreadyGroupCount}}
-		if isSlow := reports.isSlow(clusterMap, 0); isSlow != expected {
+		if isSlow := reports.findSlowNodes(clusterMap)[0]; isSlow != expected {
 			t.Errorf("unreadyGroupCount=%d: isSlow=%t expected=%t", unreadyGroupCount, isSlow, expected)
 		}
 	}
