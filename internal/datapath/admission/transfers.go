@@ -26,9 +26,11 @@ const (
 	minBacklogDelay = 20 * time.Millisecond
 	backlogWaitTime = 250 * time.Millisecond
 	backlogPeriod   = time.Second
-	// Refusals prolong a backlog while they exceed the admissions by minExcessRefusalCount, because such a load would
-	// start the next one at once. They do so only for maxLimitPeriod, because a few clients that retry without a delay
-	// would otherwise sustain it.
+	// missesPerWaiter uncached responses count as one, because they slow down first, and are many while a cache fills.
+	missesPerWaiter = 4
+	// Refusals of cached views prolong a backlog while they exceed the admissions by minExcessRefusalCount, because such
+	// a load would start the next one at once. They do so only for maxLimitPeriod, because a few clients that retry
+	// without a delay would otherwise sustain it.
 	minExcessRefusalCount = 8
 	maxLimitPeriod        = 10 * time.Second
 	// maxUnpaidViewTime covers about ten views on a node with a tenth of a core, which is enough to tell ranks apart.
@@ -60,11 +62,11 @@ func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes 
 	grantedBytes = min(remainingBytes, readSliceBytes)
 	timeout, minDelay := backlogWaitTime, minBacklogDelay
 	if gate.IsLimitingLargeViews() {
-		timeout, minDelay = maxReadWaitTime, 0
+		timeout, minDelay = maxReadWaitTime, minBacklogDelay/2
 	}
 	waitTime := gate.paceBytes(ctx, class, grantedBytes, timeout)
-	if waitTime >= backlogWaitTime && gate.getViewersDelay() >= minDelay &&
-		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
+	waiterCount := gate.pacers[ClassHot].waiterCount.Load() + gate.pacers[ClassStarted].waiterCount.Load()/missesPerWaiter
+	if waitTime >= backlogWaitTime && gate.getViewersDelay() >= minDelay && waiterCount >= minBacklogCount {
 		now := gate.readClock()
 		gate.backlog.setFor(now, backlogPeriod)
 		gate.recentBacklog.setFor(now, maxLimitPeriod)
@@ -99,15 +101,17 @@ func (gate *coreGate) AdmitLargeView(class Class, key uint64, sizeBytes int64) b
 	}
 	now := gate.readClock()
 	gate.refusal.setFor(now, backlogPeriod)
-	excessCount := gate.addExcessRefusals(1)
-	if excessCount >= minExcessRefusalCount && gate.recentBacklog.isActive(now) {
-		gate.backlog.setFor(now, backlogPeriod)
+	if class == ClassHot { // A node with an empty cache would never fill it, if refused misses counted.
+		excessCount := gate.addExcessRefusals(1)
+		if excessCount >= minExcessRefusalCount && gate.recentBacklog.isActive(now) {
+			gate.backlog.setFor(now, backlogPeriod)
+		}
 	}
 	gate.refusedCount[ClassHot].Add(1)
 	return false
 }
 
-// addExcessRefusals returns how many more of the recent large views were refused than admitted. Concurrent calls may
+// addExcessRefusals returns the recent refusals of cached views, less the admitted views. Concurrent calls may
 // lose a change.
 func (gate *coreGate) addExcessRefusals(change int64) (excessCount int64) {
 	excessCount = min(max(gate.excessRefusalCount.Load()+change, 0), 2*minExcessRefusalCount)

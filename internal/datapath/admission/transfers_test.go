@@ -70,22 +70,27 @@ func TestPopularUncachedViewIsChargedAsACachedOne(t *testing.T) {
 	})
 }
 
-func TestOnlyAMajorityOfRefusalsProlongsABacklog(t *testing.T) {
-	for uncachedPercent, expectsBacklog := range map[int]bool{30: false, 80: true} {
+func TestOnlyAMajorityOfRefusedHitsProlongsABacklog(t *testing.T) {
+	for _, testCase := range []struct {
+		refusedClass   Class
+		refusedPercent int
+		expectsBacklog bool
+	}{{ClassHot, 30, false}, {ClassHot, 80, true}, {ClassStarted, 80, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			gate := newBackloggedGate()
 			gate.backlog.setFor(0, backlogPeriod)
 			gate.recentBacklog.setFor(0, maxLimitPeriod)
+			admittedClass := map[Class]Class{ClassHot: ClassStarted, ClassStarted: ClassHot}[testCase.refusedClass]
 			for index := range 500 {
 				time.Sleep(10 * time.Millisecond)
-				if index%10*10 < uncachedPercent {
-					gate.AdmitLargeView(ClassStarted, uint64(index), 8<<20)
+				if index%10*10 < testCase.refusedPercent {
+					gate.AdmitLargeView(testCase.refusedClass, uint64(index), 8<<20)
 				} else {
-					gate.AdmitLargeView(ClassHot, uint64(index), 1)
+					gate.AdmitLargeView(admittedClass, uint64(index), 1)
 				}
 			}
-			if gate.IsLimitingLargeViews() != expectsBacklog {
-				t.Errorf("uncachedPercent=%d expectsBacklog=%t", uncachedPercent, expectsBacklog)
+			if gate.IsLimitingLargeViews() != testCase.expectsBacklog {
+				t.Errorf("testCase=%+v", testCase)
 			}
 		})
 	}
@@ -93,7 +98,7 @@ func TestOnlyAMajorityOfRefusalsProlongsABacklog(t *testing.T) {
 
 // Other programs cause the delay. Both loads exceed the rate that the Pacer allows at that delay.
 func TestPacingAloneStartsNoBacklog(t *testing.T) {
-	for schedulingDelay, viewsPerSecond := range map[time.Duration]int{15 * time.Millisecond: 50, 40 * time.Millisecond: 10} {
+	for schedulingDelay, viewsPerSecond := range map[time.Duration]int{15 * time.Millisecond: 100, 40 * time.Millisecond: 50} {
 		synctest.Test(t, func(t *testing.T) {
 			gate := startViewers(t, 100, schedulingDelay)
 			var views sync.WaitGroup
