@@ -99,16 +99,21 @@ func (log *Log) NewHTTPOperation(action string, request *http.Request) *Operatio
 	token := httputil.GetBearerToken(request.Header.Get("Authorization"))
 	operation := log.NewOperation(action, Caller{Name: log.getTokenName(token), Address: request.RemoteAddr})
 	// A proxy appends its client's address, so the end is kept.
-	forwardedFor := strings.Join(request.Header.Values("X-Forwarded-For"), ", ")
+	forwardedFor := shortenIDs(strings.Join(request.Header.Values("X-Forwarded-For"), ", "))
 	operation.AddField("forwarded_for", forwardedFor[max(0, len(forwardedFor)-maxForwardedForBytes):])
 	return operation
 }
 
+func shortenIDs(text string) string {
+	if len(text) < idLength {
+		return text
+	}
+	return idPattern.ReplaceAllStringFunc(text, func(id string) string { return id[:labelLength] + "..." })
+}
+
 // AddField adds a field to the later lines, unless value is empty.
 func (operation *Operation) AddField(key, value string) {
-	if len(value) >= idLength {
-		value = idPattern.ReplaceAllStringFunc(value, func(text string) string { return text[:labelLength] + "..." })
-	}
+	value = shortenIDs(value)
 	if len(value) > maxValueBytes {
 		value = value[:maxValueBytes] + "..."
 	}

@@ -43,6 +43,19 @@ func TestLinesAreWrittenAtEveryLevelWithoutSecrets(t *testing.T) {
 	})
 }
 
+func TestForwardedForHasOnlyTheLabelOfAnID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		id, _ := videotest.GenerateVideo(1, 0, 10)
+		request := httptest.NewRequest(http.MethodDelete, "/", nil)
+		request.Header.Set("X-Forwarded-For", id.String())
+		newTestLog(&output, slog.LevelInfo).NewHTTPOperation("delete", request).RecordStart()
+		if !strings.HasSuffix(output.String(), "forwarded_for="+id.GetLabel()+"...\n") {
+			t.Errorf("output=%q", &output)
+		}
+	})
+}
+
 func TestOnlyAnonymousRefusalsAreLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output bytes.Buffer
