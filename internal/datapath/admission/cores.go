@@ -24,6 +24,9 @@ const (
 	// For stallAllowance after a queue time of minStallTime, an operation of a window may take that much longer.
 	minStallTime   = 5 * time.Millisecond
 	stallAllowance = time.Second
+	// peerStallAllowance applies without such a measurement, so on a full link it becomes queueing delay. At
+	// stallAllowance, that delay would make rebuilds and uploads time out.
+	peerStallAllowance = 250 * time.Millisecond
 
 	// minAdmittedShare lets a video that has just become popular reach the cache at any pressure.
 	minAdmittedShare = 0.02

@@ -77,19 +77,23 @@ func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error)
 	case ticketGranted:
 		now := time.Now()
 		operation := ticket.Operation
-		if gate.mayHaveWaitedForCore(operation, now.Sub(gate.origin)) {
-			operation.TargetLatency += stallAllowance // A smaller window would only add its queue to the waits for a core.
-		}
+		operation.TargetLatency += gate.getCoreWaitAllowance(operation, now.Sub(gate.origin))
 		ticket.window.recordLatency(operation, latency, err, now)
 		ticket.window.setState(ticket, ticketIdle)
 		deliverDecisions(ticket.window, now)
 	}
 }
 
-// mayHaveWaitedForCore includes the cores of peers for a small operation, whose bytes seldom fill a link. Peers
-// have viewers whenever this node has.
-func (gate *Gate) mayHaveWaitedForCore(operation Operation, now time.Duration) bool {
-	return gate.stall.isActive(now) || operation.SizeBytes <= videoid.SmallBytes && gate.viewers.isActive(now)
+// getCoreWaitAllowance returns the time that operation may have waited for cores, to which a smaller window would only
+// add its queue. For a small operation that includes the cores of peers, which have viewers whenever this node has.
+func (gate *Gate) getCoreWaitAllowance(operation Operation, now time.Duration) time.Duration {
+	switch {
+	case gate.stall.isActive(now):
+		return stallAllowance
+	case operation.SizeBytes <= videoid.SmallBytes && gate.viewers.isActive(now):
+		return peerStallAllowance
+	}
+	return 0
 }
 
 // HasRoom reports whether a client's operation would be granted at once, after others of precedingBytes.

@@ -124,3 +124,19 @@ func TestWaitsForACoreDoNotShrinkTheWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallRebuildsOnAFullLinkShrinkTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		operation := Operation{Priority: wire.PriorityNew, SizeBytes: 8 << 10, TargetLatency: 200 * time.Millisecond}
+		for range 10 {
+			_ = runCold(t.Context(), gate, operation, func() error {
+				runTurn(gate, 500*time.Millisecond, 0, 1000)
+				return nil
+			})
+		}
+		if limitBytes := gate.coldWindow.limit.bytes; !gate.HasViewers() || limitBytes >= initialLimitBytes {
+			t.Errorf("hasViewers=%t limitBytes=%d, expected viewers and a decreased limit", gate.HasViewers(), limitBytes)
+		}
+	})
+}
