@@ -77,7 +77,7 @@ func (read *videoRead) admitView(part byteRange) bool {
 	if !isCached && !gate.AdmitRequest(admission.ClassHot, read.id.GetHash()) {
 		return false
 	}
-	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), read.id.GetHash(), part.end)
+	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)
 }
 
 // isCacheMiss looks only at the first and the last chunk of part.

@@ -59,11 +59,11 @@ func (pacer *Pacer) tryStartBytes(sizeBytes int64) (sleepTime time.Duration) {
 	return pacer.rate.tryStartBytes(time.Now(), schedulingDelay, sizeBytes)
 }
 
-func (pacer *Pacer) tryStartView(maxUnpaidTime time.Duration, sizeBytes int64) bool {
+func (pacer *Pacer) tryStartView(sizeBytes int64) bool {
 	schedulingDelay := pacer.getSchedulingDelay()
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	return pacer.rate.tryStartView(time.Now(), schedulingDelay, maxUnpaidTime, sizeBytes)
+	return pacer.rate.tryStartView(time.Now(), schedulingDelay, sizeBytes)
 }
 
 func (pacer *Pacer) waitInQueue(ctx context.Context, sizeBytes int64) {

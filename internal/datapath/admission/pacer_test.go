@@ -150,10 +150,10 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 			}
 			time.Sleep(3*time.Second + time.Microsecond)
 			admittedCounts := map[Class]int{}
-			for key := range uint64(100) {
+			for range 100 {
 				time.Sleep(100 * time.Millisecond)
 				for _, class := range []Class{ClassHot, ClassStarted} {
-					if gate.AdmitLargeView(class, key, 1<<20) {
+					if gate.AdmitLargeView(class, 1<<20) {
 						admittedCounts[class]++
 					}
 				}
@@ -173,7 +173,7 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 			time.Sleep(backlogPeriod / 2)
 			for range (maxLimitPeriod + backlogPeriod) / time.Millisecond { // A client retries without a delay.
 				time.Sleep(time.Millisecond)
-				gate.AdmitLargeView(ClassStarted, 0, 1<<20)
+				gate.AdmitLargeView(ClassStarted, 1<<20)
 			}
 			if gate.IsLimitingLargeViews() {
 				t.Errorf("testCase=%+v: the backlog outlasts its transfers", testCase)

@@ -78,10 +78,10 @@ func (rate *byteRate) tryStartBytes(now time.Time, schedulingDelay time.Duration
 	return 0
 }
 
-// tryStartView charges sizeBytes, unless the previous views need more than maxUnpaidTime at viewShare of the rate.
-func (rate *byteRate) tryStartView(now time.Time, schedulingDelay, maxUnpaidTime time.Duration, sizeBytes int64) bool {
+// tryStartView charges sizeBytes, unless the previous views need more than ratePeriod at viewShare of the rate.
+func (rate *byteRate) tryStartView(now time.Time, schedulingDelay time.Duration, sizeBytes int64) bool {
 	rate.addSample(now, schedulingDelay)
-	if rate.unpaidViewBytes > rate.viewShare*rate.bytesPerSecond*maxUnpaidTime.Seconds() {
+	if rate.unpaidViewBytes > rate.viewShare*rate.bytesPerSecond*ratePeriod.Seconds() {
 		return false
 	}
 	rate.unpaidViewBytes += float64(sizeBytes)

@@ -8,9 +8,7 @@ const (
 	maxRefusalCount = 4
 	// refusalEntryCount remembers a video for about a second on a node that refuses 8,000 different ones a second.
 	refusalEntryCount = 1 << 13
-	refusalCountBits  = 8
-	refusalCountMask  = 1<<refusalCountBits - 1
-	refusalTagShift   = 32 + refusalCountBits
+	refusalCountMask  = 0xff
 )
 
 // refusalTable counts the recent refusals of each video. An entry holds 24 bits of the video's key and the count, and
@@ -20,7 +18,7 @@ type refusalTable [refusalEntryCount]atomic.Uint32
 // tryCountRefusal returns false if key has had maxRefusalCount refusals.
 func (table *refusalTable) tryCountRefusal(key uint64) bool {
 	entry := &table[key%refusalEntryCount]
-	tag := uint32(key>>refusalTagShift) << refusalCountBits
+	tag := uint32(key>>32) &^ refusalCountMask
 	value := entry.Load()
 	if value&^refusalCountMask != tag {
 		value = tag

@@ -36,7 +36,6 @@ type coreGate struct {
 	backlog, recentBacklog, refusal expiringFlag // Of large views.
 	getSchedulingDelay              func() time.Duration
 	pacers                          [ClassCount]*Pacer
-	excessRefusalCount              atomic.Int64
 	runningUploadCount              atomic.Int64
 
 	controllerMutex sync.Mutex
@@ -114,8 +113,9 @@ func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
 	if refusedShare == 0 {
 		return true
 	}
+	rank := (key%uint64(rankPeriod) + uint64(time.Now().UnixNano())) % uint64(rankPeriod)
 	reserved := &gate.reservedHits[class]
-	if computeRank(key, time.Now(), rankPeriod) >= refusedShare || reserved.Load() >= hitsPerReservedRequest {
+	if float64(rank) >= refusedShare*float64(rankPeriod) || reserved.Load() >= hitsPerReservedRequest {
 		reserved.Add(-min(reserved.Load(), hitsPerReservedRequest))
 		return true
 	}
@@ -124,11 +124,6 @@ func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
 	}
 	gate.refusedCount[class].Add(1)
 	return false
-}
-
-// computeRank returns a value that rises from 0 to 1 in each period, with a phase that depends on key.
-func computeRank(key uint64, now time.Time, period time.Duration) float64 {
-	return float64((key%uint64(period)+uint64(now.UnixNano()))%uint64(period)) / float64(period)
 }
 
 // IsRefusing reports whether AdmitRequest may refuse work of class.

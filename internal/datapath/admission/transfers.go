@@ -19,24 +19,14 @@ const (
 	// These keep a paced transfer far from the timeouts of its client and of an upload's targets.
 	maxReadWaitTime   = 4 * time.Second
 	maxUploadWaitTime = time.Second
-	// A backlog starts when minBacklogCount responses each wait backlogWaitTime for a slice, at a scheduling delay of
-	// minBacklogDelay. It ends backlogPeriod after the last such wait. Before it, no slice waits longer, so the node
-	// carries the whole load if it can: other programs may cause the delay, and the Pacer alone must start no backlog.
+	// A backlog starts when minBacklogCount responses each wait backlogWaitTime for a slice. It ends backlogPeriod
+	// after the last such wait.
 	minBacklogCount = 16
-	minBacklogDelay = 20 * time.Millisecond
-	backlogWaitTime = 250 * time.Millisecond
+	backlogWaitTime = 500 * time.Millisecond
 	backlogPeriod   = time.Second
-	// missesPerWaiter uncached responses count as one, because they slow down first, and are many while a cache fills.
-	missesPerWaiter = 4
-	// Refusals of cached views prolong a backlog while they exceed the admissions by minExcessRefusalCount, because such
-	// a load would start the next one at once. They do so only for maxLimitPeriod, because a few clients that retry
-	// without a delay would otherwise sustain it.
-	minExcessRefusalCount = 8
-	maxLimitPeriod        = 10 * time.Second
-	// maxUnpaidViewTime covers about ten views on a node with a tenth of a core, which is enough to tell ranks apart.
-	maxUnpaidViewTime = 500 * time.Millisecond
-	// viewRankPeriod is far longer than the retries of a player, some of which are admitted once in each period.
-	viewRankPeriod = 10 * time.Second
+	// Refusals prolong the limit, because their retries would start the next backlog at once. They do so only for
+	// maxLimitPeriod, because a few clients that retry without a delay would otherwise sustain it.
+	maxLimitPeriod = 10 * time.Second
 	// minViewedHitsPerSecond is more than one player requests. Below it, no transfer is paced.
 	minViewedHitsPerSecond = 5
 	// viewerLifetime outlasts a paced response, which counts as a hit only at its end.
@@ -60,13 +50,9 @@ func (gate *coreGate) getViewersDelay() time.Duration {
 // from the cache, and otherwise ClassStarted.
 func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes int64) (grantedBytes int64) {
 	grantedBytes = min(remainingBytes, readSliceBytes)
-	timeout, minDelay := backlogWaitTime, minBacklogDelay
-	if gate.IsLimitingLargeViews() {
-		timeout, minDelay = maxReadWaitTime, minBacklogDelay/2
-	}
-	waitTime := gate.paceBytes(ctx, class, grantedBytes, timeout)
-	waiterCount := gate.pacers[ClassHot].waiterCount.Load() + gate.pacers[ClassStarted].waiterCount.Load()/missesPerWaiter
-	if waitTime >= backlogWaitTime && gate.getViewersDelay() >= minDelay && waiterCount >= minBacklogCount {
+	waitTime := gate.paceBytes(ctx, class, grantedBytes, maxReadWaitTime)
+	if waitTime >= backlogWaitTime &&
+		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
 		now := gate.readClock()
 		gate.backlog.setFor(now, backlogPeriod)
 		gate.recentBacklog.setFor(now, maxLimitPeriod)
@@ -87,54 +73,26 @@ func (gate *coreGate) paceBytes(ctx context.Context, class Class, sizeBytes int6
 	return time.Since(queuedAt)
 }
 
-// AdmitLargeView reports whether to start a response of several chunks. class is as for PaceRead, and key as for AdmitRequest.
+// AdmitLargeView reports whether to start a response of several chunks. class is as for PaceRead.
 //
 // During a backlog a view is charged in whole at its start. A queue alone would admit a flood of retries before the
 // first of them waits in it, and read-ahead does most of a miss's work before that.
-func (gate *coreGate) AdmitLargeView(class Class, key uint64, sizeBytes int64) bool {
-	if !gate.IsLimitingLargeViews() {
+func (gate *coreGate) AdmitLargeView(class Class, sizeBytes int64) bool {
+	if !gate.IsLimitingLargeViews() || gate.pacers[class].tryStartView(sizeBytes) {
 		return true
 	}
-	if gate.tryChargeView(class, key, sizeBytes) {
-		gate.addExcessRefusals(-1)
-		return true
-	}
-	now := gate.readClock()
-	gate.refusal.setFor(now, backlogPeriod)
-	if class == ClassHot { // A node with an empty cache would never fill it, if refused misses counted.
-		excessCount := gate.addExcessRefusals(1)
-		if excessCount >= minExcessRefusalCount && gate.recentBacklog.isActive(now) {
-			gate.backlog.setFor(now, backlogPeriod)
-		}
+	if now := gate.readClock(); gate.recentBacklog.isActive(now) {
+		gate.refusal.setFor(now, backlogPeriod)
 	}
 	gate.refusedCount[ClassHot].Add(1)
 	return false
 }
 
-// addExcessRefusals returns the recent refusals of cached views, less the admitted views. Concurrent calls may
-// lose a change.
-func (gate *coreGate) addExcessRefusals(change int64) (excessCount int64) {
-	excessCount = min(max(gate.excessRefusalCount.Load()+change, 0), 2*minExcessRefusalCount)
-	gate.excessRefusalCount.Store(excessCount)
-	return excessCount
-}
-
-// tryChargeView prefers the videos with a high rank, which leave too much unpaid time for the others. So the retries of
-// a refused view are refused too, on every node. Otherwise most admitted views would be retries, which are already late.
-func (gate *coreGate) tryChargeView(class Class, key uint64, sizeBytes int64) bool {
-	now := time.Now()
-	maxUnpaidTime := time.Duration(computeRank(key, now, viewRankPeriod) * float64(maxUnpaidViewTime))
-	if gate.pacers[class].tryStartView(maxUnpaidTime, sizeBytes) {
-		return true
-	}
-	// Large views are too few to replace the entries of missRefusals, so the key changes with each rankPeriod.
-	periodKey := key + uint64(now.UnixNano()/int64(rankPeriod))<<refusalTagShift
-	isPopularMiss := class != ClassHot && !gate.missRefusals.tryCountRefusal(periodKey)
-	return isPopularMiss && gate.pacers[ClassHot].tryStartView(maxUnpaidTime, sizeBytes)
-}
-
 // IsLimitingLargeViews reports whether AdmitLargeView may refuse a view.
-func (gate *coreGate) IsLimitingLargeViews() bool { return gate.backlog.isActive(gate.readClock()) }
+func (gate *coreGate) IsLimitingLargeViews() bool {
+	now := gate.readClock()
+	return gate.backlog.isActive(now) || gate.refusal.isActive(now)
+}
 
 // AdmitUpload reports whether the cores have room for a new upload. sizeBytes is negative if it is unknown.
 func (gate *coreGate) AdmitUpload(sizeBytes int64) bool {
