@@ -43,6 +43,15 @@ All nodes together used 72 cores. So these runs do not show whether 400 dedicate
 which the window took for a full link. It allowed for waits for a core only on the node itself. Now it also does so for any small rebuild while the node has viewers, because its peers have them too.
 A floor under the window was the other option. It would have left the hedges off, which the same signal disables. Large operations keep the old rule, because they can fill a link.
 
+**Wrong guess:** that small rebuilds could get the same allowance of 1 s. On a full link it becomes queueing delay, and rebuilds and uploads then fail. It is now 250 ms, which no run on machines has had.
+These are the failed requests of the small mix at 15,000 reads/s, on 30 local nodes with limited links between regions. Each value is one run of 15 s.
+
+| Allowance | Cold reads at 4 Mbit/s | Uploads at 4 Mbit/s | Cold reads at 2 Mbit/s | Uploads at 2 Mbit/s |
+| --- | --- | --- | --- | --- |
+| None | 33% | Under 0.1% | 80% | 0.6% |
+| 250 ms | 30% | 0.2% | 79% | 2.5% |
+| 1 s | 45%, 75% | 6%, 23% | 99.7%, 99.5% | 98%, 93% |
+
 **A rebuild asked holders that it knew to be slow,** in the order of their slots, and waited for them if there were more than three. The slow holders of other regions now come last.
 
 Before both, 7,134 of 31,393 logged slow rebuilds had waited for admission, and afterwards 0 of 5,320. **The median and the failures of cold reads hardly changed,** and the second fix was not measured alone.
