@@ -43,6 +43,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The cost of real-size misses and cold reads](real-size-reads.md)
 - [Flow control, hedges and timeouts of reads](flow-control.md)
 - [One admission controller](admission.md)
+- [Goodput beyond the peak](goodput.md)
 - [One memory allowance of 2 GiB](memory-allowance.md)
 - [Explaining a slow read](slow-reads.md)
 - [Hot serving: the HTTP server, system calls and sendfile](hot-serving.md)

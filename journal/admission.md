@@ -58,6 +58,7 @@ Beside 1,000 TLS connections a second, the two together cut hot p99 from 4,115 t
 On idle cores, goodput at 44,000 reads/s is 5,666 to 9,274, against a peak of at least 14,300. **That misses the targets** of 90% at twice the peak and 60% at four times.
 The estimated peak of 9,000 above was too low: a saturated core serves larger batches, and the cost per read falls from 91 to 70 µs.
 A guess for the rest, not tested: four refusals of a small miss cost more than serving it, and also keep new videos out of the cache, which slows the recovery.
+[A later profile](goodput.md) tested it, and changed the share to one turn in eight.
 
 Through a proxy, both this build and `fdc1667a` collapse at 18,000 reads/s. Neither proxy bounds its requests per node, and nginx repeats each late health check on a new connection.
 The runs through proxies on idle cores were void: the generators lagged by 3 s, probably because they exhausted the ephemeral ports of one address, which they now avoid.
