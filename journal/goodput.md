@@ -85,12 +85,12 @@ The guess was that the scheduling delay lowers the rate of misses to its minimum
 
 | Build | Failed reads in each run |
 | --- | --- |
-| 0.4.0, which served a quarter to a third late | 24, 33, 65 |
-| **The earlier rules, which stay** | 161, 174, 174, 247, 724, 753, 1,841 |
+| 0.4.0, which served a quarter to a third late | 25; 34; 61 |
+| **The earlier rules, which stay** | 155; 163; 172; 247; 724; 761; 1,841 |
 | The order by video, a backlog only from a delay of 20 ms, and only a majority of refusals prolongs it (`e752628c`) | 721 |
-| Only refused hits prolong it | 823, 1,087, 1,914 |
-| Four waiting misses count as one (`66ed84b9`) | 344, 537, 996, 1,864 |
-| No response is slowed below 8 MiB/s | 1,747, 2,280, 2,546 |
+| Only refused hits prolong it | 821; 1,087; 1,911 |
+| Four waiting misses count as one (`66ed84b9`) | 344; 537; 996; 1,946 |
+| No response is slowed below 8 MiB/s | 1,793; 2,256; 2,445 |
 
 A later start of the refusals probably lets more misses accumulate, and they then last longer. Why filling a cache takes so long was not profiled.
 The last build had a goodput of 180 to 234 at twice the peak, and 204 to 285 at four times. The earlier rules had 245 to 326 and 207 to 234 beside it, in three runs each.
