@@ -68,6 +68,17 @@ Of the 47 pairs of samples that were 60 s apart, 4 exceeded that.
 
 So demotion keeps up, and the check sometimes rejects a steady run. It was left as it is: a mean or a fitted slope would be less noisy, but would miss a stall in a run's last seconds that the check now finds.
 
+## The search for the peak
+
+Each series had a fresh guest of 32 cores that ran nothing else, and used `bench/mix.sh` with a warm-up of 62 s. Every run was steady. No rate was repeated.
+
+| Reads/s; commit | CPU µs per read | Hot p99, ms | Cold p99, ms | Seconds that the guest's cores waited for the host | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 128,000; `3d514827` | 55.6, 50.3, 56.7 | 201, 10.8, 13.6 | Failed, 148, 170 | 8, 4, 26 | The first run refused 60,000 requests in its first 20 s. The cause is unknown |
+| 120,000; `d675a472` | 57.6, 55.5, 49.8 | 17.4, 12.2, 9.9 | 199, 156, 139 | 337, 250, 12 | The first run had a cold p99 of 203 ms in one region |
+
+In the first series, SeaweedFS 4.18 held 55,973 hot reads/s on the same 8 cores, and failed at 59,184.
+
 ## Not done
 
 The read packages did not shrink, and [both forms of a stream](peer-side-of-reads.md#size) remain. Removing the blocking one would move large responses to the loops, which is a redesign.
