@@ -76,6 +76,7 @@ Each series had a fresh guest of 32 cores that ran nothing else, and used `bench
 | --- | --- | --- | --- | --- | --- |
 | 128,000; `3d514827` | 55.6, 50.3, 56.7 | 201, 10.8, 13.6 | Failed, 148, 170 | 8, 4, 26 | The first run refused 60,000 requests in its first 20 s. The cause is unknown |
 | 120,000; `d675a472` | 57.6, 55.5, 49.8 | 17.4, 12.2, 9.9 | 199, 156, 139 | 337, 250, 12 | The first run had a cold p99 of 203 ms in one region |
+| 112,000; `d675a472` | 53.1, 52.6, 50.5 | 10.1, 9.5, 10.4 | 141, 137, 141 | 8, 6, 2 | All three held every limit, without a failure |
 
 In the first series, SeaweedFS 4.18 held 55,973 hot reads/s on the same 8 cores, and failed at 59,184.
 
