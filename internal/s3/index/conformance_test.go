@@ -101,9 +101,9 @@ func testConditions(t testing.TB, f *fixture) {
 
 	second := f.requireText("key", "second")
 	result := f.submitRequest(Request{DeleteObjects: &DeleteObjects{testBucket, []Deletion{
-		{"key", Condition{IfVersion: first.Version}},
-		{"key", Condition{IfVersion: second.Version}},
-		{"key", Condition{IfETag: "second"}},
+		{Key: "key", Condition: Condition{IfVersion: first.Version}},
+		{Key: "key", Condition: Condition{IfVersion: second.Version}},
+		{Key: "key", Condition: Condition{IfETag: "second"}},
 	}}}, nil)
 	for keyIndex, expectedErr := range []error{ErrPreconditionFailed, nil, ErrNoSuchKey} {
 		requireError(t, result.GetKeyError(keyIndex), expectedErr)

@@ -83,8 +83,13 @@ func (e *evaluation) evaluateSubmission(submitted submission, result *Result) er
 		return errServerChanged
 	case slices.ContainsFunc(newVideoIDs, e.isBeforeOrphanCutoff):
 		return ErrExtentExpired
+	}
+	if err := e.checkAuthorization(request.Authorization); err != nil {
+		return err
+	}
+	switch {
 	case request.PutObject != nil:
-		return e.putObject(request.PutObject)
+		return e.putObject(request.PutObject, result)
 	case request.DeleteObjects != nil:
 		return e.deleteObjects(request.DeleteObjects, result)
 	case request.CreateUpload != nil:

@@ -5,6 +5,22 @@ func (e *evaluation) readBucket(name string) (bucket Bucket, err error) {
 	return bucket, err
 }
 
+func (e *evaluation) checkAuthorization(authorization Authorization) error {
+	if id := authorization.AccessKeyID; id != "" && !e.readRow(kindAccessKey+id).isPresent() {
+		return ErrNoSuchAccessKey
+	}
+	for name, expectedID := range authorization.BucketIDs {
+		bucket, err := e.readBucket(name)
+		if err != nil {
+			return err
+		}
+		if bucket.ID != expectedID {
+			return ErrNoSuchBucket
+		}
+	}
+	return nil
+}
+
 func (e *evaluation) writeBucket(bucket *Bucket) {
 	e.writeRow(row{Key: kindBucket + bucket.Name, Summary: encodeValue(bucket)})
 }

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-func (e *evaluation) putObject(put *PutObject) error {
+func (e *evaluation) putObject(put *PutObject, result *Result) error {
 	bucket, err := e.readBucket(put.Bucket)
 	if err != nil {
 		return err
@@ -16,10 +16,25 @@ func (e *evaluation) putObject(put *PutObject) error {
 		if err != nil {
 			return err
 		}
-		object.Extents = source.Extents
-		object.SizeBytes = source.SizeBytes
+		object = deriveCopy(put, *source)
+		result.Copy = &object.Summary
 	}
 	return e.writeObject(bucket.ID, put.Key, &object, put.Condition)
+}
+
+func deriveCopy(put *PutObject, source Object) Object {
+	if put.Source.Version != 0 {
+		object := put.Object
+		object.Extents = source.Extents
+		object.SizeBytes = source.SizeBytes
+		return object
+	}
+	source.StorageClass = put.Object.StorageClass
+	if len(put.Object.Headers) > 0 {
+		source.Headers = put.Object.Headers
+		source.Metadata = put.Object.Metadata
+	}
+	return source
 }
 
 // readCopySource returns a current row, so a copy never references a video whose count has reached 0.
@@ -29,11 +44,14 @@ func (e *evaluation) readCopySource(source *CopySource) (*Object, error) {
 		return nil, err
 	}
 	sourceRow := e.readRow(encodeObjectKey(bucket.ID, source.Key))
+	if !sourceRow.isPresent() && source.Version == 0 {
+		return nil, ErrNoSuchKey
+	}
 	if !sourceRow.isPresent() {
 		return nil, ErrSourceChanged
 	}
 	object, err := decodeObject(sourceRow)
-	if err == nil && object.Version != source.Version {
+	if err == nil && source.Version != 0 && object.Version != source.Version {
 		return nil, ErrSourceChanged
 	}
 	return object, err
@@ -63,6 +81,9 @@ func (e *evaluation) deleteObjects(request *DeleteObjects, result *Result) error
 	for keyIndex, deletion := range request.Objects {
 		rowKey := encodeObjectKey(bucket.ID, deletion.Key)
 		err := e.checkCondition(rowKey, deletion.Condition)
+		if err == nil && deletion.ExpiryAgeDays != 0 && !isObjectExpired(&bucket, deletion.Key, deletion.ExpiryAgeDays) {
+			err = ErrPreconditionFailed
+		}
 		if err != nil && !errors.As(err, &result.KeyRefusals[keyIndex]) {
 			return err
 		}

@@ -31,12 +31,16 @@ func (g *requestGenerator) drawRequest() Request {
 		{PutObject: &PutObject{Bucket: bucket, Key: key, Source: source}},
 		{DeleteObjects: &DeleteObjects{bucket, []Deletion{{Key: key}, {Key: "1"}}}},
 		{CreateUpload: &CreateUpload{bucket, Upload{Key: key}}},
-		{PutPart: &PutPart{name, Part{1, object.Summary, object.Extents}}},
-		{PutPart: &PutPart{name, Part{1 + g.IntN(2), object.Summary, object.Extents}}},
+		{PutPart: &PutPart{name, Part{Number: 1, Summary: object.Summary, Extents: object.Extents}}},
+		{PutPart: &PutPart{name, Part{Number: 1 + g.IntN(2), Summary: object.Summary, Extents: object.Extents}}},
 		buildCompletion(name, CompletedPart{1, "text"}),
 		{AbortUpload: &AbortUpload{name}},
 	}
-	return requests[g.IntN(len(requests))]
+	request := requests[g.IntN(len(requests))]
+	if g.IntN(16) == 0 {
+		request.Authorization.BucketIDs = map[string]int64{fmt.Sprint(g.IntN(2)): g.Int64N(2)}
+	}
+	return request
 }
 
 // TestBatchesMatchWholeTables compares each batch with its evaluation on all rows, and the counters with a recount.

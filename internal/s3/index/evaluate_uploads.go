@@ -45,6 +45,9 @@ func (e *evaluation) completeUpload(request *CompleteUpload, result *Result) err
 	if err != nil {
 		return err
 	}
+	if err := e.checkCondition(encodeObjectKey(bucketID, request.Key), upload.Condition); err != nil {
+		return err
+	}
 	if err := e.writeObject(bucketID, request.Key, &object, request.Condition); err != nil {
 		return err
 	}
@@ -91,11 +94,13 @@ func (e *evaluation) concatenateParts(bucketID int64, request *CompleteUpload) (
 }
 
 func (e *evaluation) abortUpload(request *AbortUpload) error {
-	bucket, err := e.readBucket(request.Bucket)
+	bucketID, _, err := e.readUpload(request.UploadName)
 	if err != nil {
 		return err
 	}
-	return e.expireUpload(&ExpireUpload{BucketID: bucket.ID, Key: request.Key, UploadID: request.UploadID})
+	e.deleteParts(bucketID, request.UploadID)
+	e.deleteRow(encodeUploadKey(bucketID, request.Key, request.UploadID))
+	return nil
 }
 
 func (e *evaluation) expireUpload(request *ExpireUpload) error {
@@ -103,8 +108,16 @@ func (e *evaluation) expireUpload(request *ExpireUpload) error {
 	if request.IsCompleted {
 		uploadKey = getCompletionKey(uploadKey)
 	}
-	if !e.readRow(uploadKey).isPresent() {
-		return ErrNoSuchUpload
+	var upload Upload
+	if err := e.readSummary(uploadKey, &upload, ErrNoSuchUpload); err != nil {
+		return err
+	}
+	bucket, err := e.readBucket(request.Bucket)
+	if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+		return err
+	}
+	if bucket.ID == request.BucketID && !isUploadExpired(&bucket, upload, request.AgeDays) {
+		return ErrPreconditionFailed
 	}
 	e.deleteParts(request.BucketID, request.UploadID)
 	e.deleteRow(uploadKey)

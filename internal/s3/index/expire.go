@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,24 +43,25 @@ func findRuleDays(rules []LifecycleRule, key string, getDays func(LifecycleRule)
 	return minDays
 }
 
-func (c calendar) isObjectExpired(bucket *Bucket, key string, summary Summary) bool {
+func isObjectExpired(bucket *Bucket, key string, ageDays int) bool {
 	days := findRuleDays(bucket.Lifecycle, key, func(rule LifecycleRule) int { return rule.ExpirationDays })
-	return days > 0 && c.getAgeDays(summary.ModifiedAt) >= days
+	return days > 0 && ageDays >= days
 }
 
-// isUploadExpired takes a nil bucket for one that is deleted.
-func (c calendar) isUploadExpired(bucket *Bucket, upload Upload) bool {
-	if bucket == nil {
-		return true
-	}
+// getUploadAgeDays counts from the completion, if there is one.
+func (c calendar) getUploadAgeDays(upload Upload) int {
 	if upload.Completion != nil {
-		return c.getAgeDays(upload.Completion.Summary.ModifiedAt) >= completedUploadDays
+		return c.getAgeDays(upload.Completion.Summary.ModifiedAt)
+	}
+	return c.getAgeDays(upload.CreatedAt)
+}
+
+func isUploadExpired(bucket *Bucket, upload Upload, ageDays int) bool {
+	if upload.Completion != nil {
+		return ageDays >= completedUploadDays
 	}
 	days := findRuleDays(bucket.Lifecycle, upload.Key, func(rule LifecycleRule) int { return rule.AbortUploadDays })
-	if days == 0 {
-		days = defaultAbortUploadDays
-	}
-	return c.getAgeDays(upload.CreatedAt) >= days
+	return ageDays >= cmp.Or(days, defaultAbortUploadDays)
 }
 
 // listExpiringPrefixes returns disjoint prefixes that cover every key that a rule can expire.
@@ -108,8 +110,8 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 	return err
 }
 
-// expireObjects deletes the expired objects among rows of one bucket. It uses the bucket's current
-// rules, and spares an object that was replaced after the scan read it.
+// expireObjects deletes the expired objects among rows of one bucket. The writer evaluates the rules again,
+// and spares an object that was replaced after the scan read it.
 func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) error {
 	current, err := x.validateRows(ctx, getPrefixRange(kindBucket))
 	if err != nil {
@@ -125,8 +127,9 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) e
 		if err := decodeValue(objectRow.Summary, &summary); err != nil {
 			return err
 		}
-		if key := objectRow.Key[bucketPrefixBytes:]; today.isObjectExpired(bucket, key, summary) {
-			request.Objects = append(request.Objects, Deletion{key, Condition{IfVersion: summary.Version}})
+		key, ageDays := objectRow.Key[bucketPrefixBytes:], today.getAgeDays(summary.ModifiedAt)
+		if isObjectExpired(bucket, key, ageDays) {
+			request.Objects = append(request.Objects, Deletion{key, Condition{IfVersion: summary.Version}, ageDays})
 		}
 	}
 	if len(request.Objects) == 0 {
@@ -153,9 +156,17 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) e
 		if err := decodeValue(uploadRow.Summary, &upload); err != nil {
 			return err
 		}
-		if bucketID := getBucketID(uploadRow.Key); today.isUploadExpired(current.bucketsByID[bucketID], upload) {
-			requests = append(requests, &ExpireUpload{bucketID, upload.Key, upload.ID, upload.Completion != nil})
+		request := &ExpireUpload{
+			BucketID: getBucketID(uploadRow.Key), Key: upload.Key, UploadID: upload.ID,
+			IsCompleted: upload.Completion != nil, AgeDays: today.getUploadAgeDays(upload),
 		}
+		if bucket := current.bucketsByID[request.BucketID]; bucket != nil {
+			if !isUploadExpired(bucket, upload, request.AgeDays) {
+				continue
+			}
+			request.Bucket = bucket.Name
+		}
+		requests = append(requests, request)
 	}
 	var submissions errgroup.Group
 	for _, request := range requests {

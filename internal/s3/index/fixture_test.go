@@ -166,7 +166,7 @@ func (f *fixture) createUpload(key string) UploadName {
 func (f *fixture) putPart(name UploadName, number int, text string, expectedErr error) {
 	f.t.Helper()
 	object := uploadObject(f.videos.Store, text)
-	f.submitRequest(Request{PutPart: &PutPart{name, Part{number, object.Summary, object.Extents}}}, expectedErr)
+	f.submitRequest(Request{PutPart: &PutPart{name, Part{Number: number, Summary: object.Summary, Extents: object.Extents}}}, expectedErr)
 }
 
 // requireText reads the extents of key from the store. The empty text expects an absent key.

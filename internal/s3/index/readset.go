@@ -14,6 +14,12 @@ func (s *readSet) addRequest(request Request, findBucketID func(name string) int
 		s.rowKeys = append(s.rowKeys, kindBucket+name)
 		return findBucketID(name)
 	}
+	for name := range request.Authorization.BucketIDs {
+		addBucket(name)
+	}
+	if id := request.Authorization.AccessKeyID; id != "" {
+		s.rowKeys = append(s.rowKeys, kindAccessKey+id)
+	}
 	switch {
 	case request.PutObject != nil:
 		s.addObject(addBucket(request.PutObject.Bucket), request.PutObject.Key)
@@ -43,6 +49,7 @@ func (s *readSet) addRequest(request Request, findBucketID func(name string) int
 		name := request.AbortUpload.UploadName
 		s.addUploadWithParts(addBucket(name.Bucket), name.Key, name.UploadID)
 	case request.ExpireUpload != nil:
+		addBucket(request.ExpireUpload.Bucket)
 		s.addUploadWithParts(request.ExpireUpload.BucketID, request.ExpireUpload.Key, request.ExpireUpload.UploadID)
 	case request.CreateBucket != nil:
 		addBucket(request.CreateBucket.Name)

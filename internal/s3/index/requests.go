@@ -13,8 +13,10 @@ const (
 	MaxDeleteCount = 1000
 )
 
-// Request is one atomic change. Exactly one field is set.
+// Request is one atomic change. Exactly one of its pointers is set.
 type Request struct {
+	Authorization Authorization `msg:"authorization"`
+
 	PutObject       *PutObject       `msg:"put_object,omitempty"`
 	DeleteObjects   *DeleteObjects   `msg:"delete_objects,omitempty"`
 	CreateUpload    *CreateUpload    `msg:"create_upload,omitempty"`
@@ -30,14 +32,13 @@ type Request struct {
 	Barrier         *Barrier         `msg:"barrier,omitempty"`
 }
 
-// Condition restricts a change to a state of the key's current object. The zero value always holds.
-type Condition struct {
-	// IfAbsent is If-None-Match: *. An existing object gives ErrPreconditionFailed.
-	IfAbsent bool `msg:"a,omitempty"`
-	// IfETag is If-Match: an ETag, whose quotes are ignored, or "*". IfVersion is a Summary.Version.
-	// With either, an absent object gives ErrNoSuchKey, and a different one ErrPreconditionFailed.
-	IfETag    string `msg:"e,omitempty"`
-	IfVersion int64  `msg:"v,omitempty"`
+// Authorization names the rows by which a gateway authorized a request, which it may have done long before the commit.
+// The zero value always holds.
+type Authorization struct {
+	// BucketIDs is keyed by name. A bucket that is absent or has another ID gives ErrNoSuchBucket.
+	BucketIDs map[string]int64 `msg:"b,omitempty"`
+	// AccessKeyID is empty for the root key and for an anonymous request. An absent key gives ErrNoSuchAccessKey.
+	AccessKeyID string `msg:"k,omitempty"`
 }
 
 // PutObject creates or replaces an object.
@@ -52,6 +53,9 @@ type PutObject struct {
 
 // CopySource names the object that Lookup returned. If the key no longer has that Version,
 // the request fails with ErrSourceChanged, and the caller repeats the lookup.
+//
+// With Version 0, the writer copies the key's current object, or fails with ErrNoSuchKey. It takes from
+// PutObject.Object only the StorageClass and, if there are Headers, those and the Metadata. Result.Copy has the outcome.
 type CopySource struct {
 	Bucket  string
 	Key     string
@@ -69,6 +73,9 @@ type DeleteObjects struct {
 type Deletion struct {
 	Key       string
 	Condition Condition
+	// ExpiryAgeDays is the age of an object that expiry deletes, and otherwise 0. Unless the bucket's current rules
+	// expire the key at that age, the deletion fails with ErrPreconditionFailed.
+	ExpiryAgeDays int `msg:",omitempty"`
 }
 
 // CreateUpload starts a multipart upload of Upload.Key. Result.UploadID identifies it.
@@ -92,7 +99,7 @@ type PutPart struct {
 
 // CompleteUpload stores Object, with the concatenated extents of Parts instead of Object.Extents,
 // and deletes all parts. The caller derives Object from the results of GetUpload and ListParts.
-// If a part no longer has its ETag, the request fails with ErrInvalidPart.
+// If a part no longer has its ETag, the request fails with ErrInvalidPart. Upload.Condition must hold beside Condition.
 type CompleteUpload struct {
 	UploadName
 	Parts     []CompletedPart
@@ -121,6 +128,10 @@ type ExpireUpload struct {
 	UploadID string
 	// IsCompleted is the state in which the upload expired. In the other state, it remains.
 	IsCompleted bool
+	// Bucket is the name of BucketID, or empty if that is deleted. Unless its current rules expire the upload
+	// at AgeDays, the request fails with ErrPreconditionFailed.
+	Bucket  string
+	AgeDays int
 }
 
 // Barrier changes no row. Once it succeeds, every earlier batch is applied, and later ones refuse
@@ -179,6 +190,8 @@ type Result struct {
 	ModifiedAt time.Time `msg:"m"`
 	// UploadID is set by CreateUpload.
 	UploadID string `msg:"u,omitempty"`
+	// Copy is set by a PutObject with a Source.
+	Copy *Summary `msg:"c,omitempty"`
 	// KeyRefusals is set by DeleteObjects. An element is empty if its deletion succeeded.
 	KeyRefusals []Refusal `msg:"k,omitempty"`
 }

@@ -103,6 +103,121 @@ func (z *AbortUpload) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Authorization) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.BucketIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.AccessKeyID == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendMapHeader(o, uint32(len(z.BucketIDs)))
+			for za0001, za0002 := range z.BucketIDs {
+				o = msgp.AppendString(o, za0001)
+				o = msgp.AppendInt64(o, za0002)
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "k"
+			o = append(o, 0xa1, 0x6b)
+			o = msgp.AppendString(o, z.AccessKeyID)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Authorization) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "b":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BucketIDs")
+				return
+			}
+			if z.BucketIDs == nil {
+				z.BucketIDs = make(map[string]int64, zb0002)
+			} else if len(z.BucketIDs) > 0 {
+				clear(z.BucketIDs)
+			}
+			for zb0002 > 0 {
+				var za0002 int64
+				zb0002--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BucketIDs")
+					return
+				}
+				za0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BucketIDs", za0001)
+					return
+				}
+				z.BucketIDs[za0001] = za0002
+			}
+		case "k":
+			z.AccessKeyID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKeyID")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Authorization) Msgsize() (s int) {
+	s = 1 + 2 + msgp.MapHeaderSize
+	if z.BucketIDs != nil {
+		for za0001, za0002 := range z.BucketIDs {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
+	s += 2 + msgp.StringPrefixSize + len(z.AccessKeyID)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Barrier) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -219,42 +334,10 @@ func (z *CompleteUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Condition"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	// check for omitted fields
-	zb0004Len := uint32(3)
-	var zb0004Mask uint8 /* 3 bits */
-	_ = zb0004Mask
-	if z.Condition.IfAbsent == false {
-		zb0004Len--
-		zb0004Mask |= 0x1
-	}
-	if z.Condition.IfETag == "" {
-		zb0004Len--
-		zb0004Mask |= 0x2
-	}
-	if z.Condition.IfVersion == 0 {
-		zb0004Len--
-		zb0004Mask |= 0x4
-	}
-	// variable map header, size zb0004Len
-	o = append(o, 0x80|uint8(zb0004Len))
-
-	// skip if no fields are to be emitted
-	if zb0004Len != 0 {
-		if (zb0004Mask & 0x1) == 0 { // if not omitted
-			// string "a"
-			o = append(o, 0xa1, 0x61)
-			o = msgp.AppendBool(o, z.Condition.IfAbsent)
-		}
-		if (zb0004Mask & 0x2) == 0 { // if not omitted
-			// string "e"
-			o = append(o, 0xa1, 0x65)
-			o = msgp.AppendString(o, z.Condition.IfETag)
-		}
-		if (zb0004Mask & 0x4) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendInt64(o, z.Condition.IfVersion)
-		}
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
 	}
 	// string "Fingerprint"
 	o = append(o, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
@@ -376,45 +459,10 @@ func (z *CompleteUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Condition":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Condition.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Condition")
 				return
-			}
-			for zb0005 > 0 {
-				zb0005--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Condition")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "a":
-					z.Condition.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfAbsent")
-						return
-					}
-				case "e":
-					z.Condition.IfETag, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfETag")
-						return
-					}
-				case "v":
-					z.Condition.IfVersion, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfVersion")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition")
-						return
-					}
-				}
 			}
 		case "Fingerprint":
 			z.Fingerprint, bts, err = msgp.ReadStringBytes(bts)
@@ -440,7 +488,7 @@ func (z *CompleteUpload) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += 1 + 7 + msgp.IntSize + 5 + msgp.StringPrefixSize + len(z.Parts[za0001].ETag)
 	}
-	s += 7 + z.Object.Msgsize() + 10 + 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.Condition.IfETag) + 2 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.Fingerprint)
+	s += 7 + z.Object.Msgsize() + 10 + z.Condition.Msgsize() + 12 + msgp.StringPrefixSize + len(z.Fingerprint)
 	return
 }
 
@@ -502,103 +550,6 @@ func (z *CompletedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CompletedPart) Msgsize() (s int) {
 	s = 1 + 7 + msgp.IntSize + 5 + msgp.StringPrefixSize + len(z.ETag)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Condition) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
-	_ = zb0001Mask
-	if z.IfAbsent == false {
-		zb0001Len--
-		zb0001Mask |= 0x1
-	}
-	if z.IfETag == "" {
-		zb0001Len--
-		zb0001Mask |= 0x2
-	}
-	if z.IfVersion == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		if (zb0001Mask & 0x1) == 0 { // if not omitted
-			// string "a"
-			o = append(o, 0xa1, 0x61)
-			o = msgp.AppendBool(o, z.IfAbsent)
-		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
-			// string "e"
-			o = append(o, 0xa1, 0x65)
-			o = msgp.AppendString(o, z.IfETag)
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendInt64(o, z.IfVersion)
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "a":
-			z.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IfAbsent")
-				return
-			}
-		case "e":
-			z.IfETag, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IfETag")
-				return
-			}
-		case "v":
-			z.IfVersion, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IfVersion")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Condition) Msgsize() (s int) {
-	s = 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.IfETag) + 2 + msgp.Int64Size
 	return
 }
 
@@ -973,10 +924,34 @@ func (z *DeleteObjects) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
-		o, err = z.Objects[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001)
-			return
+		// check for omitted fields
+		zb0002Len := uint32(3)
+		var zb0002Mask uint8 /* 3 bits */
+		_ = zb0002Mask
+		if z.Objects[za0001].ExpiryAgeDays == 0 {
+			zb0002Len--
+			zb0002Mask |= 0x4
+		}
+		// variable map header, size zb0002Len
+		o = append(o, 0x80|uint8(zb0002Len))
+
+		// skip if no fields are to be emitted
+		if zb0002Len != 0 {
+			// string "Key"
+			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+			o = msgp.AppendString(o, z.Objects[za0001].Key)
+			// string "Condition"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+			o, err = z.Objects[za0001].Condition.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001, "Condition")
+				return
+			}
+			if (zb0002Mask & 0x4) == 0 { // if not omitted
+				// string "ExpiryAgeDays"
+				o = append(o, 0xad, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79, 0x41, 0x67, 0x65, 0x44, 0x61, 0x79, 0x73)
+				o = msgp.AppendInt(o, z.Objects[za0001].ExpiryAgeDays)
+			}
 		}
 	}
 	return
@@ -1019,10 +994,45 @@ func (z *DeleteObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Objects = make([]Deletion, zb0002)
 			}
 			for za0001 := range z.Objects {
-				bts, err = z.Objects[za0001].UnmarshalMsg(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Objects", za0001)
 					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Objects", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Key":
+						z.Objects[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Objects", za0001, "Key")
+							return
+						}
+					case "Condition":
+						bts, err = z.Objects[za0001].Condition.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Objects", za0001, "Condition")
+							return
+						}
+					case "ExpiryAgeDays":
+						z.Objects[za0001].ExpiryAgeDays, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Objects", za0001, "ExpiryAgeDays")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Objects", za0001)
+							return
+						}
+					}
 				}
 			}
 		default:
@@ -1041,7 +1051,7 @@ func (z *DeleteObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *DeleteObjects) Msgsize() (s int) {
 	s = 1 + 7 + msgp.StringPrefixSize + len(z.Bucket) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Objects {
-		s += z.Objects[za0001].Msgsize()
+		s += 1 + 4 + msgp.StringPrefixSize + len(z.Objects[za0001].Key) + 10 + z.Objects[za0001].Condition.Msgsize() + 14 + msgp.IntSize
 	}
 	return
 }
@@ -1049,47 +1059,33 @@ func (z *DeleteObjects) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Key"
-	o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
-	o = msgp.AppendString(o, z.Key)
-	// string "Condition"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	// check for omitted fields
-	zb0002Len := uint32(3)
-	var zb0002Mask uint8 /* 3 bits */
-	_ = zb0002Mask
-	if z.Condition.IfAbsent == false {
-		zb0002Len--
-		zb0002Mask |= 0x1
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.ExpiryAgeDays == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	if z.Condition.IfETag == "" {
-		zb0002Len--
-		zb0002Mask |= 0x2
-	}
-	if z.Condition.IfVersion == 0 {
-		zb0002Len--
-		zb0002Mask |= 0x4
-	}
-	// variable map header, size zb0002Len
-	o = append(o, 0x80|uint8(zb0002Len))
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
 
 	// skip if no fields are to be emitted
-	if zb0002Len != 0 {
-		if (zb0002Mask & 0x1) == 0 { // if not omitted
-			// string "a"
-			o = append(o, 0xa1, 0x61)
-			o = msgp.AppendBool(o, z.Condition.IfAbsent)
+	if zb0001Len != 0 {
+		// string "Key"
+		o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+		o = msgp.AppendString(o, z.Key)
+		// string "Condition"
+		o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Condition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
 		}
-		if (zb0002Mask & 0x2) == 0 { // if not omitted
-			// string "e"
-			o = append(o, 0xa1, 0x65)
-			o = msgp.AppendString(o, z.Condition.IfETag)
-		}
-		if (zb0002Mask & 0x4) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendInt64(o, z.Condition.IfVersion)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "ExpiryAgeDays"
+			o = append(o, 0xad, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79, 0x41, 0x67, 0x65, 0x44, 0x61, 0x79, 0x73)
+			o = msgp.AppendInt(o, z.ExpiryAgeDays)
 		}
 	}
 	return
@@ -1120,45 +1116,16 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Condition":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Condition.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Condition")
 				return
 			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Condition")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "a":
-					z.Condition.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfAbsent")
-						return
-					}
-				case "e":
-					z.Condition.IfETag, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfETag")
-						return
-					}
-				case "v":
-					z.Condition.IfVersion, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfVersion")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition")
-						return
-					}
-				}
+		case "ExpiryAgeDays":
+			z.ExpiryAgeDays, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiryAgeDays")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1174,16 +1141,16 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Deletion) Msgsize() (s int) {
-	s = 1 + 4 + msgp.StringPrefixSize + len(z.Key) + 10 + 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.Condition.IfETag) + 2 + msgp.Int64Size
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Key) + 10 + z.Condition.Msgsize() + 14 + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ExpireUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "BucketID"
-	o = append(o, 0x84, 0xa8, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x49, 0x44)
+	o = append(o, 0x86, 0xa8, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x49, 0x44)
 	o = msgp.AppendInt64(o, z.BucketID)
 	// string "Key"
 	o = append(o, 0xa3, 0x4b, 0x65, 0x79)
@@ -1194,6 +1161,12 @@ func (z *ExpireUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsCompleted"
 	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsCompleted)
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendString(o, z.Bucket)
+	// string "AgeDays"
+	o = append(o, 0xa7, 0x41, 0x67, 0x65, 0x44, 0x61, 0x79, 0x73)
+	o = msgp.AppendInt(o, z.AgeDays)
 	return
 }
 
@@ -1239,6 +1212,18 @@ func (z *ExpireUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsCompleted")
 				return
 			}
+		case "Bucket":
+			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "AgeDays":
+			z.AgeDays, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AgeDays")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1253,7 +1238,7 @@ func (z *ExpireUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExpireUpload) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Int64Size + 4 + msgp.StringPrefixSize + len(z.Key) + 9 + msgp.StringPrefixSize + len(z.UploadID) + 12 + msgp.BoolSize
+	s = 1 + 9 + msgp.Int64Size + 4 + msgp.StringPrefixSize + len(z.Key) + 9 + msgp.StringPrefixSize + len(z.UploadID) + 12 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Bucket) + 8 + msgp.IntSize
 	return
 }
 
@@ -1276,42 +1261,10 @@ func (z *PutObject) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Condition"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	// check for omitted fields
-	zb0002Len := uint32(3)
-	var zb0002Mask uint8 /* 3 bits */
-	_ = zb0002Mask
-	if z.Condition.IfAbsent == false {
-		zb0002Len--
-		zb0002Mask |= 0x1
-	}
-	if z.Condition.IfETag == "" {
-		zb0002Len--
-		zb0002Mask |= 0x2
-	}
-	if z.Condition.IfVersion == 0 {
-		zb0002Len--
-		zb0002Mask |= 0x4
-	}
-	// variable map header, size zb0002Len
-	o = append(o, 0x80|uint8(zb0002Len))
-
-	// skip if no fields are to be emitted
-	if zb0002Len != 0 {
-		if (zb0002Mask & 0x1) == 0 { // if not omitted
-			// string "a"
-			o = append(o, 0xa1, 0x61)
-			o = msgp.AppendBool(o, z.Condition.IfAbsent)
-		}
-		if (zb0002Mask & 0x2) == 0 { // if not omitted
-			// string "e"
-			o = append(o, 0xa1, 0x65)
-			o = msgp.AppendString(o, z.Condition.IfETag)
-		}
-		if (zb0002Mask & 0x4) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendInt64(o, z.Condition.IfVersion)
-		}
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
 	}
 	// string "Source"
 	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
@@ -1369,45 +1322,10 @@ func (z *PutObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Condition":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Condition.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Condition")
 				return
-			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Condition")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "a":
-					z.Condition.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfAbsent")
-						return
-					}
-				case "e":
-					z.Condition.IfETag, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfETag")
-						return
-					}
-				case "v":
-					z.Condition.IfVersion, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition", "IfVersion")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Condition")
-						return
-					}
-				}
 			}
 		case "Source":
 			if msgp.IsNil(bts) {
@@ -1420,14 +1338,14 @@ func (z *PutObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Source == nil {
 					z.Source = new(CopySource)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Source")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0002 > 0 {
+					zb0002--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Source")
@@ -1475,7 +1393,7 @@ func (z *PutObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutObject) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(z.Bucket) + 4 + msgp.StringPrefixSize + len(z.Key) + 7 + z.Object.Msgsize() + 10 + 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.Condition.IfETag) + 2 + msgp.Int64Size + 7
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Bucket) + 4 + msgp.StringPrefixSize + len(z.Key) + 7 + z.Object.Msgsize() + 10 + z.Condition.Msgsize() + 7
 	if z.Source == nil {
 		s += msgp.NilSize
 	} else {
@@ -1625,67 +1543,74 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.PutObject == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1
+		zb0001Mask |= 0x2
 	}
 	if z.DeleteObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2
+		zb0001Mask |= 0x4
 	}
 	if z.CreateUpload == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4
+		zb0001Mask |= 0x8
 	}
 	if z.PutPart == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	if z.CompleteUpload == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	if z.AbortUpload == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.CreateBucket == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	if z.UpdateBucket == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	if z.DeleteBucket == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	if z.CreateAccessKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	if z.DeleteAccessKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.ExpireUpload == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Barrier == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
-		if (zb0001Mask & 0x1) == 0 { // if not omitted
+		// string "authorization"
+		o = append(o, 0xad, 0x61, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Authorization.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Authorization")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
 			// string "put_object"
 			o = append(o, 0xaa, 0x70, 0x75, 0x74, 0x5f, 0x6f, 0x62, 0x6a, 0x65, 0x63, 0x74)
 			if z.PutObject == nil {
@@ -1698,7 +1623,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "delete_objects"
 			o = append(o, 0xae, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x5f, 0x6f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			if z.DeleteObjects == nil {
@@ -1712,15 +1637,39 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteObjects.Objects)))
 				for za0001 := range z.DeleteObjects.Objects {
-					o, err = z.DeleteObjects.Objects[za0001].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001)
-						return
+					// check for omitted fields
+					zb0003Len := uint32(3)
+					var zb0003Mask uint8 /* 3 bits */
+					_ = zb0003Mask
+					if z.DeleteObjects.Objects[za0001].ExpiryAgeDays == 0 {
+						zb0003Len--
+						zb0003Mask |= 0x4
+					}
+					// variable map header, size zb0003Len
+					o = append(o, 0x80|uint8(zb0003Len))
+
+					// skip if no fields are to be emitted
+					if zb0003Len != 0 {
+						// string "Key"
+						o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+						o = msgp.AppendString(o, z.DeleteObjects.Objects[za0001].Key)
+						// string "Condition"
+						o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+						o, err = z.DeleteObjects.Objects[za0001].Condition.MarshalMsg(o)
+						if err != nil {
+							err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001, "Condition")
+							return
+						}
+						if (zb0003Mask & 0x4) == 0 { // if not omitted
+							// string "ExpiryAgeDays"
+							o = append(o, 0xad, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79, 0x41, 0x67, 0x65, 0x44, 0x61, 0x79, 0x73)
+							o = msgp.AppendInt(o, z.DeleteObjects.Objects[za0001].ExpiryAgeDays)
+						}
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "create_upload"
 			o = append(o, 0xad, 0x63, 0x72, 0x65, 0x61, 0x74, 0x65, 0x5f, 0x75, 0x70, 0x6c, 0x6f, 0x61, 0x64)
 			if z.CreateUpload == nil {
@@ -1739,7 +1688,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "put_part"
 			o = append(o, 0xa8, 0x70, 0x75, 0x74, 0x5f, 0x70, 0x61, 0x72, 0x74)
 			if z.PutPart == nil {
@@ -1752,7 +1701,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "complete_upload"
 			o = append(o, 0xaf, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x5f, 0x75, 0x70, 0x6c, 0x6f, 0x61, 0x64)
 			if z.CompleteUpload == nil {
@@ -1765,7 +1714,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "abort_upload"
 			o = append(o, 0xac, 0x61, 0x62, 0x6f, 0x72, 0x74, 0x5f, 0x75, 0x70, 0x6c, 0x6f, 0x61, 0x64)
 			if z.AbortUpload == nil {
@@ -1778,7 +1727,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "create_bucket"
 			o = append(o, 0xad, 0x63, 0x72, 0x65, 0x61, 0x74, 0x65, 0x5f, 0x62, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.CreateBucket == nil {
@@ -1797,7 +1746,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "update_bucket"
 			o = append(o, 0xad, 0x75, 0x70, 0x64, 0x61, 0x74, 0x65, 0x5f, 0x62, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.UpdateBucket == nil {
@@ -1810,7 +1759,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "delete_bucket"
 			o = append(o, 0xad, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x5f, 0x62, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.DeleteBucket == nil {
@@ -1822,7 +1771,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DeleteBucket.Name)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "create_access_key"
 			o = append(o, 0xb1, 0x63, 0x72, 0x65, 0x61, 0x74, 0x65, 0x5f, 0x61, 0x63, 0x63, 0x65, 0x73, 0x73, 0x5f, 0x6b, 0x65, 0x79)
 			if z.CreateAccessKey == nil {
@@ -1838,7 +1787,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "delete_access_key"
 			o = append(o, 0xb1, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x5f, 0x61, 0x63, 0x63, 0x65, 0x73, 0x73, 0x5f, 0x6b, 0x65, 0x79)
 			if z.DeleteAccessKey == nil {
@@ -1850,7 +1799,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DeleteAccessKey.ID)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "expire_upload"
 			o = append(o, 0xad, 0x65, 0x78, 0x70, 0x69, 0x72, 0x65, 0x5f, 0x75, 0x70, 0x6c, 0x6f, 0x61, 0x64)
 			if z.ExpireUpload == nil {
@@ -1863,7 +1812,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "barrier"
 			o = append(o, 0xa7, 0x62, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72)
 			if z.Barrier == nil {
@@ -1897,6 +1846,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "authorization":
+			bts, err = z.Authorization.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Authorization")
+				return
+			}
 		case "put_object":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1958,10 +1913,45 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							z.DeleteObjects.Objects = make([]Deletion, zb0003)
 						}
 						for za0001 := range z.DeleteObjects.Objects {
-							bts, err = z.DeleteObjects.Objects[za0001].UnmarshalMsg(bts)
+							var zb0004 uint32
+							zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001)
 								return
+							}
+							for zb0004 > 0 {
+								zb0004--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "Key":
+									z.DeleteObjects.Objects[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001, "Key")
+										return
+									}
+								case "Condition":
+									bts, err = z.DeleteObjects.Objects[za0001].Condition.UnmarshalMsg(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001, "Condition")
+										return
+									}
+								case "ExpiryAgeDays":
+									z.DeleteObjects.Objects[za0001].ExpiryAgeDays, bts, err = msgp.ReadIntBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001, "ExpiryAgeDays")
+										return
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "DeleteObjects", "Objects", za0001)
+										return
+									}
+								}
 							}
 						}
 					default:
@@ -1984,14 +1974,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CreateUpload == nil {
 					z.CreateUpload = new(CreateUpload)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateUpload")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreateUpload")
@@ -2081,14 +2071,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CreateBucket == nil {
 					z.CreateBucket = new(CreateBucket)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateBucket")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreateBucket")
@@ -2144,14 +2134,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DeleteBucket == nil {
 					z.DeleteBucket = new(DeleteBucket)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DeleteBucket")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DeleteBucket")
@@ -2184,14 +2174,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CreateAccessKey == nil {
 					z.CreateAccessKey = new(CreateAccessKey)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateAccessKey")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreateAccessKey")
@@ -2224,14 +2214,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DeleteAccessKey == nil {
 					z.DeleteAccessKey = new(DeleteAccessKey)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DeleteAccessKey")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DeleteAccessKey")
@@ -2281,14 +2271,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Barrier == nil {
 					z.Barrier = new(Barrier)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Barrier")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Barrier")
@@ -2324,7 +2314,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + 11
+	s = 1 + 14 + z.Authorization.Msgsize() + 11
 	if z.PutObject == nil {
 		s += msgp.NilSize
 	} else {
@@ -2336,7 +2326,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + msgp.StringPrefixSize + len(z.DeleteObjects.Bucket) + 8 + msgp.ArrayHeaderSize
 		for za0001 := range z.DeleteObjects.Objects {
-			s += z.DeleteObjects.Objects[za0001].Msgsize()
+			s += 1 + 4 + msgp.StringPrefixSize + len(z.DeleteObjects.Objects[za0001].Key) + 10 + z.DeleteObjects.Objects[za0001].Condition.Msgsize() + 14 + msgp.IntSize
 		}
 	}
 	s += 14
@@ -2412,16 +2402,20 @@ func (z *Request) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.UploadID == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.KeyRefusals == nil {
+	if z.Copy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.KeyRefusals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2440,6 +2434,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.UploadID)
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			if z.Copy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Copy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Copy")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.KeyRefusals)))
@@ -2487,6 +2494,23 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UploadID")
 				return
 			}
+		case "c":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Copy = nil
+			} else {
+				if z.Copy == nil {
+					z.Copy = new(Summary)
+				}
+				bts, err = z.Copy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Copy")
+					return
+				}
+			}
 		case "k":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2524,7 +2548,13 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Int64Size + 2 + msgp.TimeSize + 2 + msgp.StringPrefixSize + len(z.UploadID) + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + msgp.Int64Size + 2 + msgp.TimeSize + 2 + msgp.StringPrefixSize + len(z.UploadID) + 2
+	if z.Copy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Copy.Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.KeyRefusals {
 		s += msgp.StringPrefixSize + len(string(z.KeyRefusals[za0001]))
 	}

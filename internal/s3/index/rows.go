@@ -64,6 +64,18 @@ type Part struct {
 	Number  int `msg:"n"`
 	Summary `msg:"s"`
 	Extents []Extent `msg:"e"`
+	// DefaultChecksum is the value of the gateway's default algorithm, if the object needs it and Checksum has another.
+	DefaultChecksum string `msg:"d,omitempty"`
+}
+
+// Condition restricts a change to a state of the key's current object. The zero value always holds.
+type Condition struct {
+	// IfAbsent is If-None-Match: *. An existing object gives ErrPreconditionFailed.
+	IfAbsent bool `msg:"a,omitempty"`
+	// IfETag is If-Match: an ETag, whose quotes are ignored, or "*". IfVersion is a Summary.Version.
+	// With either, an absent object gives ErrNoSuchKey, and a different one ErrPreconditionFailed.
+	IfETag    string `msg:"e,omitempty"`
+	IfVersion int64  `msg:"v,omitempty"`
 }
 
 // Upload is the row of a multipart upload.
@@ -77,6 +89,8 @@ type Upload struct {
 	Checksum     Checksum          `msg:"c"`
 	Headers      map[string]string `msg:"h,omitempty"`
 	Metadata     map[string]string `msg:"m,omitempty"`
+	// Condition is that of CreateMultipartUpload. It applies to the completion.
+	Condition Condition `msg:"n,omitempty"`
 	// Completion is nil until the upload is completed. The row then remains for a day, without parts.
 	Completion *Completion `msg:"r,omitempty"`
 }

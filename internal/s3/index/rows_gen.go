@@ -532,6 +532,103 @@ func (z *Completion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Condition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IfAbsent == false {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.IfETag == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.IfVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			o = msgp.AppendBool(o, z.IfAbsent)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendString(o, z.IfETag)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendInt64(o, z.IfVersion)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "a":
+			z.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfAbsent")
+				return
+			}
+		case "e":
+			z.IfETag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfETag")
+				return
+			}
+		case "v":
+			z.IfVersion, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfVersion")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Condition) Msgsize() (s int) {
+	s = 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.IfETag) + 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Content) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1208,51 +1305,69 @@ func (z ObjectPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "n"
-	o = append(o, 0x83, 0xa1, 0x6e)
-	o = msgp.AppendInt(o, z.Number)
-	// string "s"
-	o = append(o, 0xa1, 0x73)
-	o, err = z.Summary.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Summary")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.DefaultChecksum == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "e"
-	o = append(o, 0xa1, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
-	for za0001 := range z.Extents {
-		// check for omitted fields
-		zb0002Len := uint32(3)
-		var zb0002Mask uint8 /* 3 bits */
-		_ = zb0002Mask
-		if z.Extents[za0001].VideoID == "" {
-			zb0002Len--
-			zb0002Mask |= 0x1
-		}
-		if z.Extents[za0001].Inline == nil {
-			zb0002Len--
-			zb0002Mask |= 0x4
-		}
-		// variable map header, size zb0002Len
-		o = append(o, 0x80|uint8(zb0002Len))
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
 
-		// skip if no fields are to be emitted
-		if zb0002Len != 0 {
-			if (zb0002Mask & 0x1) == 0 { // if not omitted
-				// string "v"
-				o = append(o, 0xa1, 0x76)
-				o = msgp.AppendString(o, z.Extents[za0001].VideoID)
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendInt(o, z.Number)
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o, err = z.Summary.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Summary")
+			return
+		}
+		// string "e"
+		o = append(o, 0xa1, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+		for za0001 := range z.Extents {
+			// check for omitted fields
+			zb0002Len := uint32(3)
+			var zb0002Mask uint8 /* 3 bits */
+			_ = zb0002Mask
+			if z.Extents[za0001].VideoID == "" {
+				zb0002Len--
+				zb0002Mask |= 0x1
 			}
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			o = msgp.AppendInt64(o, z.Extents[za0001].SizeBytes)
-			if (zb0002Mask & 0x4) == 0 { // if not omitted
-				// string "i"
-				o = append(o, 0xa1, 0x69)
-				o = msgp.AppendBytes(o, z.Extents[za0001].Inline)
+			if z.Extents[za0001].Inline == nil {
+				zb0002Len--
+				zb0002Mask |= 0x4
 			}
+			// variable map header, size zb0002Len
+			o = append(o, 0x80|uint8(zb0002Len))
+
+			// skip if no fields are to be emitted
+			if zb0002Len != 0 {
+				if (zb0002Mask & 0x1) == 0 { // if not omitted
+					// string "v"
+					o = append(o, 0xa1, 0x76)
+					o = msgp.AppendString(o, z.Extents[za0001].VideoID)
+				}
+				// string "s"
+				o = append(o, 0xa1, 0x73)
+				o = msgp.AppendInt64(o, z.Extents[za0001].SizeBytes)
+				if (zb0002Mask & 0x4) == 0 { // if not omitted
+					// string "i"
+					o = append(o, 0xa1, 0x69)
+					o = msgp.AppendBytes(o, z.Extents[za0001].Inline)
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendString(o, z.DefaultChecksum)
 		}
 	}
 	return
@@ -1342,6 +1457,12 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "d":
+			z.DefaultChecksum, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefaultChecksum")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1360,6 +1481,7 @@ func (z *Part) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Extents[za0001].VideoID) + 2 + msgp.Int64Size + 2 + msgp.BytesPrefixSize + len(z.Extents[za0001].Inline)
 	}
+	s += 2 + msgp.StringPrefixSize + len(z.DefaultChecksum)
 	return
 }
 
@@ -1550,8 +1672,8 @@ func (z *Summary) Msgsize() (s int) {
 func (z *Upload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Initiator == "" {
 		zb0001Len--
@@ -1569,9 +1691,13 @@ func (z *Upload) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Completion == nil {
+	if z.Condition == (Condition{}) {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Completion == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1655,6 +1781,47 @@ func (z *Upload) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "n"
+			o = append(o, 0xa1, 0x6e)
+			// check for omitted fields
+			zb0003Len := uint32(3)
+			var zb0003Mask uint8 /* 3 bits */
+			_ = zb0003Mask
+			if z.Condition.IfAbsent == false {
+				zb0003Len--
+				zb0003Mask |= 0x1
+			}
+			if z.Condition.IfETag == "" {
+				zb0003Len--
+				zb0003Mask |= 0x2
+			}
+			if z.Condition.IfVersion == 0 {
+				zb0003Len--
+				zb0003Mask |= 0x4
+			}
+			// variable map header, size zb0003Len
+			o = append(o, 0x80|uint8(zb0003Len))
+
+			// skip if no fields are to be emitted
+			if zb0003Len != 0 {
+				if (zb0003Mask & 0x1) == 0 { // if not omitted
+					// string "a"
+					o = append(o, 0xa1, 0x61)
+					o = msgp.AppendBool(o, z.Condition.IfAbsent)
+				}
+				if (zb0003Mask & 0x2) == 0 { // if not omitted
+					// string "e"
+					o = append(o, 0xa1, 0x65)
+					o = msgp.AppendString(o, z.Condition.IfETag)
+				}
+				if (zb0003Mask & 0x4) == 0 { // if not omitted
+					// string "v"
+					o = append(o, 0xa1, 0x76)
+					o = msgp.AppendInt64(o, z.Condition.IfVersion)
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			if z.Completion == nil {
@@ -1822,6 +1989,47 @@ func (z *Upload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Metadata[za0003] = za0004
 			}
+		case "n":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition")
+				return
+			}
+			for zb0005 > 0 {
+				zb0005--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Condition")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "a":
+					z.Condition.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Condition", "IfAbsent")
+						return
+					}
+				case "e":
+					z.Condition.IfETag, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Condition", "IfETag")
+						return
+					}
+				case "v":
+					z.Condition.IfVersion, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Condition", "IfVersion")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Condition")
+						return
+					}
+				}
+			}
 		case "r":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1833,14 +2041,14 @@ func (z *Upload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Completion == nil {
 					z.Completion = new(Completion)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Completion")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Completion")
@@ -1896,7 +2104,7 @@ func (z *Upload) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0003) + msgp.StringPrefixSize + len(za0004)
 		}
 	}
-	s += 2
+	s += 2 + 1 + 2 + msgp.BoolSize + 2 + msgp.StringPrefixSize + len(z.Condition.IfETag) + 2 + msgp.Int64Size + 2
 	if z.Completion == nil {
 		s += msgp.NilSize
 	} else {

@@ -14,7 +14,7 @@ const maxNameBytes = 255
 func validateRequest(request Request) error {
 	operationCount := 0
 	for _, field := range reflect.ValueOf(request).Fields() {
-		if !field.IsNil() {
+		if field.Kind() == reflect.Pointer && !field.IsNil() {
 			operationCount++
 		}
 	}
