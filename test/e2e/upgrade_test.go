@@ -18,8 +18,8 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// previousReleaseCommit is release 0.4.0.
-const previousReleaseCommit = "c277c344c10bc6453bec8b94e9dd5d8832343337"
+// previousReleaseCommit is release 0.5.0.
+const previousReleaseCommit = "f3841fc27fcc96d38d746f78d22cd2199511819d"
 
 // TestRollingUpgradeAndRollback replaces the processes of the previous release one at a time, puts them back, replaces
 // them again, and finalizes the upgrade. No request may fail meanwhile. It needs the repository's history.
@@ -36,7 +36,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 			current := cluster{T: t, directory: t.TempDir()}
 			previous := cluster{T: t, directory: current.directory, executable: previousExecutable}
 			previous.createProcesses(4, 4, setting)
-			(&upgradeScenario{cluster: current, previous: previous, isUpgraded: map[string]bool{}}).runSteps()
+			(&upgradeScenario{cluster: current, previous: previous}).runSteps()
 		})
 	}
 }
@@ -44,9 +44,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 // upgradeScenario is a cluster whose processes run either release, and the videos that they have written.
 type upgradeScenario struct {
 	cluster
-	previous    cluster // The same cluster, with the executable of the previous release.
-	isUpgraded  map[string]bool
-	isFinalized bool
+	previous cluster // The same cluster, with the executable of the previous release.
 
 	live    []video
 	deleted []deletedVideo
@@ -111,7 +109,6 @@ func (s *upgradeScenario) restartProcess(isUpgraded bool, process string) {
 	} else {
 		s.previous.runDev("restart", process)
 	}
-	s.isUpgraded[process] = isUpgraded
 }
 
 // restartUnderLoad restarts each of processes once that is safe.
@@ -151,10 +148,12 @@ func (s *upgradeScenario) expectRefusedFinalization(oldProcesses []string) {
 		}
 		return checkCondition(strings.Contains(err.Error(), expected), "err=%v, expected %q", err, expected)
 	})
-	// The previous release could not decode a map with settings.
-	_, err := s.tryCommand("cluster", "set", "log.level=debug", "--yes")
-	s.expect(err != nil && strings.Contains(err.Error(), "finalize the upgrade"), "cluster set: err=%v", err)
-	s.expect(!strings.Contains(s.runCommand("status"), "drift"), "the previous release counts as drift")
+	// Both releases decode a map with settings.
+	s.runCommand("cluster", "set", "scrub.interval=240h", "--yes")
+	s.runCommand("cluster", "unset", "scrub.interval", "--yes")
+	s.waitUntil(func() error {
+		return checkCondition(!strings.Contains(s.runCommand("status"), "drift"), "the previous release counts as drift")
+	})
 }
 
 func (s *upgradeScenario) waitForPlan() {
@@ -173,7 +172,6 @@ func (s *upgradeScenario) finalizeUnderLoad() {
 			s.expect(strings.Contains(output, expected), "output=%q, expected %q", output, expected)
 		}
 	})
-	s.isFinalized = true
 	s.waitForFindings()
 }
 

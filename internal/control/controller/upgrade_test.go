@@ -82,7 +82,7 @@ func TestUpgradeRaisesVersionOnlyOnceEveryMemberIsPrepared(t *testing.T) {
 	}
 	cluster.WaitForMap("every node has the raised map", isFinalized)
 	for _, name := range cluster.Controllers {
-		expectControllerFormat(t, cluster, name, "2")
+		expectControllerFormat(t, cluster, name, "3")
 	}
 
 	t.Log("the bootstrap map of the recovered controllers has the old version")

@@ -20,9 +20,11 @@ const (
 	FormatVersion1 FormatVersion = iota + 1
 	// FormatVersion2 allows the formats and protocols of release 0.5.0.
 	FormatVersion2
+	// FormatVersion3 allows those of release 0.6.0, whose every process identifies its run to the peers that it calls.
+	FormatVersion3
 
 	// NewestFormatVersion is the highest version that this release supports.
-	NewestFormatVersion = FormatVersion2
+	NewestFormatVersion = FormatVersion3
 )
 
 // ErrUnsupportedFormat means that an intact map has a higher version than NewestFormatVersion.
