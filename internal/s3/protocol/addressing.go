@@ -1,11 +1,17 @@
 package protocol
 
 import (
+	"bytes"
+	"net/http"
 	"net/url"
 	"strings"
 
+	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
 )
+
+// signedPathKey is the library's context key of the decoded path that a signature covers, if routing uses another.
+const signedPathKey = "original-uri-path"
 
 // splitEscapedPath decodes the path before it splits it, as the library does.
 func splitEscapedPath(escapedPath string) (bucketName, key string) {
@@ -18,16 +24,49 @@ func splitPath(path string) (bucketName, key string) {
 	return bucketName, key
 }
 
-// getPathStylePath returns the escaped path of uri, preceded by the bucket of a virtual-hosted address.
-// The library does the same, but only after routeRequest.
-func getPathStylePath(uri *fasthttp.URI, domain string) string {
-	path := string(uri.PathOriginal())
+// findHostBucket returns the BUCKET of a host BUCKET.DOMAIN, or "". The library's option for this cuts the host at the
+// first occurrence of the domain, which a bucket's name may contain.
+func findHostBucket(request *fasthttp.RequestCtx, domain string) string {
 	if domain == "" {
-		return path
+		return ""
 	}
-	bucketName, _, isVirtual := strings.Cut(string(uri.Host()), "."+domain)
-	if !isVirtual || bucketName == "" {
-		return path
+	// This is the host that a signature covers: that of an absolute target, and otherwise that of the header.
+	host := request.Request.Header.Host()
+	if !bytes.HasPrefix(request.Request.Header.RequestURI(), []byte("/")) {
+		host = request.Host()
 	}
-	return "/" + bucketName + path
+	name, _, _ := strings.Cut(strings.ToLower(string(host)), ":")
+	if bucketName, isVirtual := strings.CutSuffix(strings.TrimSuffix(name, "."), "."+domain); isVirtual {
+		return bucketName
+	}
+	return ""
+}
+
+// moveBucketToPath converts a virtual-hosted request into a path-style one.
+func moveBucketToPath(c fiber.Ctx, bucketName string) {
+	escapedPath := string(c.Request().URI().PathOriginal())
+	signedPath, _ := url.PathUnescape(escapedPath) // The library refuses a malformed path.
+	c.Locals(signedPathKey, signedPath)
+	if escapedPath == "/" {
+		escapedPath = ""
+	}
+	c.Path("/" + url.PathEscape(bucketName) + escapedPath)
+}
+
+// removeBucketFromLocation converts the object's URL in the response to a virtual-hosted POST back.
+func removeBucketFromLocation(c fiber.Ctx, bucketName string) {
+	response := c.Response()
+	if c.Method() != http.MethodPost || response.StatusCode() >= http.StatusMultipleChoices {
+		return
+	}
+	origin := c.Scheme() + "://" + c.Host() + "/"
+	if key, hasLocation := strings.CutPrefix(c.GetRespHeader("Location"), origin+bucketName+"/"); hasLocation {
+		c.Set("Location", origin+key)
+	}
+	replaceInBody(response, "<Location>"+origin+bucketName+"/", "<Location>"+origin)
+}
+
+// replaceInBody edits the XML that the library has encoded. Text cannot contain a tag, because it is escaped.
+func replaceInBody(response *fasthttp.Response, oldText, newText string) {
+	response.SetBodyRaw(bytes.Replace(response.Body(), []byte(oldText), []byte(newText), 1))
 }

@@ -49,3 +49,32 @@ func TestVirtualHostedAddresses(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectEqual("the policy has its statement", strings.Contains(*policy.Policy, statement), true)
 }
+
+func TestHostEndsWithTheDomain(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.Domain = "s3.invalid" })
+	// No name is resolved: every connection goes to the gateway.
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("tcp", f.address)
+	}}
+	defer transport.CloseIdleConnections()
+	for _, bucketName := range []string{"videos.s3.invalid", "videos.s3.invalidated"} {
+		_, err := f.root.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucketName})
+		f.requireSuccess(err)
+		for _, port := range []string{"", ":7480", ".:7480"} {
+			origin := "http://" + bucketName + ".s3.invalid" + port
+			sendSigned := func(method, target, body string) reply {
+				request, err := http.NewRequest(method, origin+target, strings.NewReader(body))
+				f.requireSuccess(err)
+				f.signRequest(request, "UNSIGNED-PAYLOAD")
+				return f.readReply(transport.RoundTrip(request))
+			}
+			upload, err := f.root.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucketName, Key: new("clip")})
+			f.requireSuccess(err)
+			target := "/clip?uploadId=" + *upload.UploadId
+			etag := sendSigned(http.MethodPut, target+"&partNumber=1", "part").header.Get("ETag")
+			f.expectReply(sendSigned(http.MethodPost, target, formatCompletion(etag)), http.StatusOK, "<Location>"+origin+"/clip<")
+			f.expectReply(sendSigned(http.MethodPut, "/clip", "new"), http.StatusOK, "")
+		}
+	}
+	f.expectNothingStored()
+}

@@ -39,7 +39,7 @@ func (b *objectBackend) deleteAuditedKeys(ctx context.Context, bucket string, ob
 		operation.RecordStart()
 		operations[objectIndex] = operation
 	}
-	keyErrors, err := b.deleteKeys(bucket, objects)
+	keyErrors, err := b.deleteKeys(ctx, bucket, objects)
 	for objectIndex, operation := range operations {
 		operation.RecordResponse(describeDeletion(cmp.Or(err, keyErrors[objectIndex])))
 	}
@@ -72,7 +72,7 @@ func (b *objectBackend) auditResponse(c fiber.Ctx) {
 		operation.Caller.Name = ""
 		operation.AddField("claimed_caller", caller.Name)
 	}
-	bucket, key := splitEscapedPath(getPathStylePath(c.Request().URI(), b.Domain))
+	bucket, key := splitPath(string(c.Request().URI().PathOriginal()))
 	operation.AddField("method", c.Method())
 	operation.AddField("bucket", bucket)
 	operation.AddField("key", key)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -62,8 +63,40 @@ func getAccessKey(ctx context.Context) string {
 	return account.Access
 }
 
-// submitRequest commits a change. newExtents are the videos that were uploaded for it.
-func (b *objectBackend) submitRequest(request index.Request, newExtents ...index.Extent) (index.Result, error) {
+// bucketIDsKey stores the index.Authorization.BucketIDs of a request.
+type bucketIDsKey struct{}
+
+func (b *objectBackend) findBucket(name string) (*index.Bucket, error) {
+	bucket, err := b.Index.GetBucket(indexContext, name)
+	return bucket, b.convertError(err)
+}
+
+// findAuthorizingBucket supplies every bucket by which a request is authorized. A change remembers the first ID for each name,
+// so that it cannot take effect in a later bucket with that name.
+func (b *objectBackend) findAuthorizingBucket(ctx context.Context, name string) (*index.Bucket, error) {
+	bucket, err := b.findBucket(name)
+	request := getRequest(ctx)
+	if err != nil || request.IsGet() || request.IsHead() {
+		return bucket, err
+	}
+	bucketIDs, isPresent := ctx.Value(bucketIDsKey{}).(map[string]int64)
+	if !isPresent {
+		bucketIDs = map[string]int64{}
+		request.SetUserValue(bucketIDsKey{}, bucketIDs)
+	}
+	bucketIDs[bucket.Name] = cmp.Or(bucketIDs[bucket.Name], bucket.ID)
+	return bucket, nil
+}
+
+// submitRequest commits a change, if the buckets and the access key that authorized it still exist.
+// newExtents are the videos that were uploaded for it.
+func (b *objectBackend) submitRequest(ctx context.Context, request index.Request, newExtents ...index.Extent) (
+	index.Result, error,
+) {
+	request.Authorization.BucketIDs, _ = ctx.Value(bucketIDsKey{}).(map[string]int64)
+	if accessKey := getAccessKey(ctx); accessKey != b.RootAccessKey {
+		request.Authorization.AccessKeyID = accessKey
+	}
 	result, err := b.Index.Submit(indexContext, request)
 	switch {
 	case errors.Is(err, index.ErrInvalidRequest):

@@ -3,7 +3,6 @@ package protocol
 import (
 	"cmp"
 	"context"
-	"encoding/xml"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -16,11 +15,6 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-func (b *objectBackend) findBucket(name string) (*index.Bucket, error) {
-	bucket, err := b.Index.GetBucket(indexContext, name)
-	return bucket, b.convertError(err)
-}
-
 // submitAsRoot refuses every other key, even one to which a policy grants s3:*.
 func (b *objectBackend) submitAsRoot(ctx context.Context, change *operation, request index.Request) error {
 	if err := change.validateRequest(ctx); err != nil {
@@ -29,7 +23,7 @@ func (b *objectBackend) submitAsRoot(ctx context.Context, change *operation, req
 	if getAccessKey(ctx) != b.RootAccessKey {
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	_, err := b.submitRequest(request)
+	_, err := b.submitRequest(ctx, request)
 	return err
 }
 
@@ -50,14 +44,6 @@ func (b *objectBackend) updateBucket(
 func (b *objectBackend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
 	if _, err := parseWriteOptions(ctx, "", nil); err != nil {
 		return err
-	}
-	if len(input.CreateBucketConfiguration.Tags) > 0 {
-		return newNotImplementedError("Tagging")
-	}
-	var configuration struct{ Location, Bucket *struct{} }
-	_ = xml.Unmarshal(getRequest(ctx).Request.Body(), &configuration) // The library has refused malformed XML.
-	if configuration.Location != nil || configuration.Bucket != nil {
-		return newNotImplementedError("A directory bucket")
 	}
 	values := index.BucketSettings{ReadKeys: access.RotateReadKeys(nil)}
 	request := &index.CreateBucket{Name: *input.Bucket, Settings: values}
@@ -112,12 +98,13 @@ func (b *objectBackend) ListBuckets(
 // GetBucketAcl runs between the authentication and the authorization of every operation on a bucket.
 // An empty ACL makes the root key its owner, and grants nothing.
 func (b *objectBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
-	bucket, err := b.findBucket(*input.Bucket)
+	bucket, err := b.findAuthorizingBucket(ctx, *input.Bucket)
 	if err != nil {
 		return nil, err
 	}
 	b.authorizePlainGet(ctx, bucket)
-	return nil, cmp.Or(b.validateExpectedOwner(getRequest(ctx)), validateConfigurationRead(getRequest(ctx)))
+	request := getRequest(ctx)
+	return nil, cmp.Or(b.validateExpectedOwner(request), validateConfigurationRead(request), replaceFormFile(request))
 }
 
 // validateExpectedOwner also reads the query, which the library does not.

@@ -21,6 +21,7 @@ import (
 const (
 	// defaultAlgorithm is computed if the client names none, as in S3.
 	defaultAlgorithm = string(types.ChecksumAlgorithmCrc64nvme)
+	checksumPrefix   = "x-amz-checksum-"
 	fullObjectType   = string(types.ChecksumTypeFullObject)
 	compositeType    = string(types.ChecksumTypeComposite)
 )
@@ -66,23 +67,22 @@ func findDeclaredChecksum(
 	return cmp.Or(findQueryChecksum(ctx), index.Checksum{Algorithm: string(algorithm)})
 }
 
-// findQueryChecksum returns the checksum in a presigned URL. It ignores that of an empty body, which SDKs add by
+// findQueryChecksum returns the first of listQueryChecksums, if any.
+func findQueryChecksum(ctx context.Context) index.Checksum { return cmp.Or(listQueryChecksums(ctx)...) }
+
+// listQueryChecksums returns the checksums in a presigned URL. It ignores that of an empty body, which SDKs add by
 // default because they presign without the body.
-func findQueryChecksum(ctx context.Context) index.Checksum {
+func listQueryChecksums(ctx context.Context) (checksums []index.Checksum) {
 	for name, value := range getRequest(ctx).QueryArgs().All() {
-		algorithm, isChecksum := strings.CutPrefix(strings.ToUpper(string(name)), "X-AMZ-CHECKSUM-")
+		algorithm, isChecksum := strings.CutPrefix(strings.ToUpper(string(name)), strings.ToUpper(checksumPrefix))
 		if !isChecksum || !slices.Contains(types.ChecksumAlgorithm("").Values(), types.ChecksumAlgorithm(algorithm)) {
 			continue
 		}
-		if emptyChecksum, err := computeChecksum(
-			http.NoBody,
-			algorithm,
-		); err == nil &&
-			emptyChecksum.Value != string(value) {
-			return index.Checksum{Algorithm: algorithm, Value: string(value)}
+		if emptyChecksum, err := computeChecksum(http.NoBody, algorithm); err == nil && emptyChecksum.Value != string(value) {
+			checksums = append(checksums, index.Checksum{Algorithm: algorithm, Value: string(value)})
 		}
 	}
-	return index.Checksum{}
+	return checksums
 }
 
 func computeChecksum(body io.Reader, algorithm string) (index.Checksum, error) {

@@ -40,7 +40,7 @@ func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.C
 	if err != nil {
 		return output, "", err
 	}
-	if _, err := b.submitRequest(index.Request{CompleteUpload: request}); err != nil {
+	if _, err := b.submitRequest(ctx, index.Request{CompleteUpload: request}); err != nil {
 		return output, "", err
 	}
 	output = s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: &request.Object.ETag}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,6 +28,7 @@ type copySource struct {
 }
 
 func (b *objectBackend) findCopySource(
+	ctx context.Context,
 	header string,
 	expectedOwner *string,
 	conditions backend.PreConditions,
@@ -38,12 +40,37 @@ func (b *objectBackend) findCopySource(
 	if owner := aws.ToString(expectedOwner); owner != "" && owner != b.RootAccessKey {
 		return copySource{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
+	conditions.IfModSince, err = parseDateCondition(ctx, "x-amz-copy-source-if-modified-since", conditions.IfModSince)
+	if err != nil {
+		return copySource{}, err
+	}
+	conditions.IfUnmodeSince, err = parseDateCondition(ctx, "x-amz-copy-source-if-unmodified-since", conditions.IfUnmodeSince)
+	if err != nil {
+		return copySource{}, err
+	}
 	object, err := b.Index.Lookup(indexContext, bucket, key)
 	if err != nil {
 		return copySource{}, b.convertError(err)
 	}
 	source := copySource{object, index.CopySource{Bucket: bucket, Key: key, Version: object.Version}}
 	return source, backend.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions)
+}
+
+// parseDateCondition returns parsed, the library's result, unless that has dropped the header's date
+// because of its format.
+func parseDateCondition(ctx context.Context, name string, parsed *time.Time) (*time.Time, error) {
+	value := string(getRequest(ctx).Request.Header.Peek(name))
+	if parsed != nil || value == "" {
+		return parsed, nil
+	}
+	date, err := s3response.ParseIfMatchTime(value)
+	if err != nil {
+		return nil, newArgumentError("%s=%q is not an HTTP date.", name, value)
+	}
+	if date.Unix() < 0 || date.After(time.Now()) {
+		return nil, nil //nolint:nilnil // In S3, such a date is no condition. SDKs send the former for an unset time.
+	}
+	return &date, nil
 }
 
 // CopyObject moves no bytes: the copy refers to the extents of its source, so STANDARD_IA demotes both.
@@ -59,7 +86,7 @@ func (b *objectBackend) CopyObject(ctx context.Context, input s3response.CopyObj
 		return output, err
 	}
 	for range maxCopyAttempts {
-		output.CopyObjectResult, err = b.attemptCopy(&input, options, condition)
+		output.CopyObjectResult, err = b.attemptCopy(ctx, &input, options, condition)
 		if !errors.Is(err, errConflict) {
 			break
 		}
@@ -68,13 +95,14 @@ func (b *objectBackend) CopyObject(ctx context.Context, input s3response.CopyObj
 }
 
 func (b *objectBackend) attemptCopy(
+	ctx context.Context,
 	input *s3response.CopyObjectInput,
 	options writeOptions,
 	condition index.Condition,
 ) (
 	*s3response.CopyObjectResult, error,
 ) {
-	source, err := b.findCopySource(*input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
+	source, err := b.findCopySource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
@@ -92,7 +120,7 @@ func (b *objectBackend) attemptCopy(
 		Condition: condition,
 		Source:    &source.name,
 	}
-	result, err := b.submitRequest(index.Request{PutObject: put})
+	result, err := b.submitRequest(ctx, index.Request{PutObject: put})
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +180,7 @@ func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPart
 	if err != nil {
 		return output, err
 	}
-	source, err := b.findCopySource(*input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
+	source, err := b.findCopySource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
@@ -172,7 +200,7 @@ func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPart
 		return output, b.convertError(err)
 	}
 	defer body.Close()
-	part, err := b.storePart(name, upload, *input.PartNumber, body, index.Checksum{})
+	part, err := b.storePart(ctx, name, upload, *input.PartNumber, body, index.Checksum{})
 	output = s3response.CopyPartResult{ETag: &part.ETag, LastModified: part.ModifiedAt}
 	if upload.Checksum.Algorithm != "" {
 		setChecksum(&output, part.Checksum)

@@ -48,7 +48,9 @@ func (b *objectBackend) DeleteObjects(
 }
 
 // deleteKeys deletes objects in one request, and returns the outcome of each.
-func (b *objectBackend) deleteKeys(bucket string, objects []types.ObjectIdentifier) (keyErrors []error, err error) {
+func (b *objectBackend) deleteKeys(ctx context.Context, bucket string, objects []types.ObjectIdentifier) (
+	keyErrors []error, err error,
+) {
 	keyErrors = make([]error, len(objects))
 	request := &index.DeleteObjects{Bucket: bucket}
 	var submittedIndexes []int
@@ -63,7 +65,7 @@ func (b *objectBackend) deleteKeys(bucket string, objects []types.ObjectIdentifi
 	if len(submittedIndexes) == 0 {
 		return keyErrors, nil
 	}
-	result, err := b.submitRequest(index.Request{DeleteObjects: request})
+	result, err := b.submitRequest(ctx, index.Request{DeleteObjects: request})
 	if err != nil {
 		return keyErrors, err
 	}

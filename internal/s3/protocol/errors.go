@@ -21,6 +21,7 @@ var refusalCodes = map[index.Refusal]s3err.ErrorCode{
 	index.ErrPreconditionFailed: s3err.ErrPreconditionFailed,
 	index.ErrNoSuchUpload:       s3err.ErrNoSuchUpload,
 	index.ErrInvalidPart:        s3err.ErrInvalidPart,
+	index.ErrNoSuchAccessKey:    s3err.ErrInvalidAccessKeyID,
 	index.ErrTooManyExtents:     s3err.ErrEntityTooLarge,
 }
 

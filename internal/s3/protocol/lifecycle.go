@@ -23,14 +23,10 @@ const (
 	disabledStatus   = "Disabled"
 )
 
-// unknownElements collects the children of an XML element that no other field matches.
-type unknownElements []struct{ XMLName xml.Name }
-
 type lifecycleDocument struct {
 	XMLName   xml.Name        `xml:"LifecycleConfiguration"`
 	Namespace string          `xml:"xmlns,attr"`
 	Rules     []lifecycleRule `xml:"Rule"`
-	Unknown   unknownElements `xml:",any"`
 }
 
 type lifecycleRule struct {
@@ -40,22 +36,18 @@ type lifecycleRule struct {
 	Filter     *lifecycleFilter
 	Expiration *lifecycleExpiration
 	Abort      *lifecycleAbort `xml:"AbortIncompleteMultipartUpload"`
-	Unknown    unknownElements `xml:",any"`
 }
 
 type lifecycleFilter struct {
-	Prefix  []string
-	Unknown unknownElements `xml:",any"`
+	Prefix []string
 }
 
 type lifecycleExpiration struct {
-	Days    int
-	Unknown unknownElements `xml:",any"`
+	Days int
 }
 
 type lifecycleAbort struct {
-	Days    int             `xml:"DaysAfterInitiation"`
-	Unknown unknownElements `xml:",any"`
+	Days int `xml:"DaysAfterInitiation"`
 }
 
 // serveLifecycle serves the three operations on a bucket's lifecycle rules, to the root key only.
@@ -143,10 +135,13 @@ func describeLifecycle(rules []index.LifecycleRule) lifecycleDocument {
 	return document
 }
 
-// parseLifecycle refuses every element that it does not know: to ignore a filter would expire too many objects.
+// parseLifecycle refuses all content that it does not know: to ignore a filter would expire too many objects.
 func parseLifecycle(body []byte) (rules []index.LifecycleRule, err error) {
+	if err := lifecycleSchema.validateDocument(body); err != nil {
+		return nil, err
+	}
 	var document lifecycleDocument
-	if xml.Unmarshal(body, &document) != nil || len(document.Rules) == 0 || len(document.Unknown) > 0 {
+	if xml.Unmarshal(body, &document) != nil || len(document.Rules) == 0 {
 		return nil, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	if len(document.Rules) > maxLifecycleRuleCount {
@@ -182,11 +177,8 @@ func parseLifecycleRule(element lifecycleRule) (index.LifecycleRule, error) {
 		ExpirationDays:  expiration.Days,
 		AbortUploadDays: abort.Days,
 	}
-	unknown := slices.Concat(element.Unknown, filter.Unknown, expiration.Unknown, abort.Unknown)
 	isInRange := func(days int) bool { return days >= 1 && days <= maxLifecycleDays }
 	switch {
-	case len(unknown) > 0:
-		return rule, newNotImplementedError("The lifecycle element " + unknown[0].XMLName.Local)
 	case element.Status != enabledStatus && element.Status != disabledStatus:
 		return rule, newArgumentError("The rule ID=%q must have the Status Enabled or Disabled.", rule.ID)
 	case len(prefixes) > 1 || len(prefixes) == 0 && element.Filter == nil:

@@ -29,6 +29,14 @@ var lifecycleCases = map[string]string{
 	"<Filter/>":       "InvalidArgument",
 	expirationElement: "InvalidArgument",
 	"<Filter>":        "MalformedXML",
+
+	"<Filter>a/</Filter>" + expirationElement:                                                "MalformedXML",
+	"<Filter><![CDATA[a/]]></Filter>" + expirationElement:                                    "MalformedXML",
+	`<Filter Prefix="a/"/>` + expirationElement:                                              "MalformedXML",
+	"<Filter><Prefix><Tag><Key>a</Key></Tag></Prefix></Filter>" + expirationElement:          "MalformedXML",
+	"<Filter/><Expiration><Days>30</Days><Days>1</Days></Expiration>":                        "MalformedXML",
+	"<Filter/><Status>Disabled</Status>" + expirationElement:                                 "MalformedXML",
+	"<Filter>\r\n\t<!-- comment --><Prefix>a&#47;</Prefix>\r\n</Filter>" + expirationElement: "",
 }
 
 func TestParseLifecycle(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -22,8 +24,13 @@ func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3respo
 	if err := createUpload.validateRequest(ctx); err != nil {
 		return s3response.InitiateMultipartUploadResult{}, err
 	}
-	options, err := parseWriteOptions(ctx, *input.Key, input.Metadata)
-	if err != nil {
+	options, optionsErr := parseWriteOptions(ctx, *input.Key, input.Metadata)
+	// The library does not pass these on. Some clients send them only here, and others again with the completion.
+	getHeader := func(name string) *string {
+		return backend.GetPtrFromString(utils.TrimQuotes(string(getRequest(ctx).Request.Header.Peek(name))))
+	}
+	condition, conditionErr := parseWriteCondition(getHeader("If-Match"), getHeader("If-None-Match"))
+	if err := cmp.Or(optionsErr, conditionErr); err != nil {
 		return s3response.InitiateMultipartUploadResult{}, err
 	}
 	upload := index.Upload{
@@ -32,10 +39,11 @@ func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3respo
 		StorageClass: options.storageClass,
 		Checksum:     index.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)},
 		Metadata:     options.metadata,
+		Condition:    condition,
 		Headers: buildHeaders(input.ContentType, input.ContentEncoding, input.ContentDisposition,
 			input.ContentLanguage, input.CacheControl, input.Expires),
 	}
-	result, err := b.submitRequest(
+	result, err := b.submitRequest(ctx,
 		index.Request{CreateUpload: &index.CreateUpload{Bucket: *input.Bucket, Upload: upload}},
 	)
 	return s3response.InitiateMultipartUploadResult{
@@ -76,11 +84,11 @@ func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInpu
 			types.ChecksumAlgorithm(cmp.Or(declared.Algorithm, "null")),
 		)
 	}
-	body, err := verifyPayload(ctx, newRequestBody(ctx, input.Body, input.ContentLength))
+	body, err := openContent(ctx, input.Body, *input.ContentLength)
 	if err != nil {
 		return nil, err
 	}
-	part, err := b.storePart(name, upload, *input.PartNumber, body, declared)
+	part, err := b.storePart(ctx, name, upload, *input.PartNumber, body, declared)
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +99,8 @@ func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInpu
 	return output, nil
 }
 
-func (b *objectBackend) storePart(name index.UploadName, upload *index.Upload, number int32, body io.Reader,
-	declared index.Checksum,
+func (b *objectBackend) storePart(ctx context.Context, name index.UploadName, upload *index.Upload, number int32,
+	body io.Reader, declared index.Checksum,
 ) (index.Part, error) {
 	declared.Algorithm = cmp.Or(declared.Algorithm, upload.Checksum.Algorithm)
 	part, err := b.storeBody(body, declared, upload.StorageClass)
@@ -100,7 +108,7 @@ func (b *objectBackend) storePart(name index.UploadName, upload *index.Upload, n
 		return index.Part{}, err
 	}
 	part.Number = int(number)
-	result, err := b.submitRequest(
+	result, err := b.submitRequest(ctx,
 		index.Request{PutPart: &index.PutPart{UploadName: name, Part: part}},
 		part.Extents...)
 	part.ModifiedAt = result.ModifiedAt
@@ -121,7 +129,7 @@ func (b *objectBackend) AbortMultipartUpload(ctx context.Context, input *s3.Abor
 			return s3err.GetAPIError(s3err.ErrPreconditionFailed)
 		}
 	}
-	_, err := b.submitRequest(index.Request{AbortUpload: &index.AbortUpload{UploadName: name}})
+	_, err := b.submitRequest(ctx, index.Request{AbortUpload: &index.AbortUpload{UploadName: name}})
 	return err
 }
 

@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"slices"
 	"strings"
 
@@ -20,6 +22,8 @@ type operation struct {
 	// isRead permits parameters and headers that S3 does not define, which players and CDNs add. In a change, such a
 	// name could be a subresource or an option that is newer than this list.
 	isRead bool
+	// schema is that of the XML in the body, if the operation has any.
+	schema documentSchema
 }
 
 // namePatterns is a set of names and of prefixes.
@@ -53,7 +57,8 @@ const (
 	listParameters   = " delimiter encoding-type prefix x-amz-optional-object-attributes "
 	conditionHeaders = " if-match if-none-match "
 	digestHeaders    = " content-digest repr-digest "
-	copyHeaders      = " x-amz-copy-source x-amz-copy-source-if-* x-amz-source-expected-bucket-owner "
+	copyHeaders      = ` x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-modified-since
+		x-amz-copy-source-if-none-match x-amz-copy-source-if-unmodified-since x-amz-source-expected-bucket-owner `
 )
 
 var (
@@ -73,17 +78,18 @@ var (
 	postObject     = newChange("", "")
 	copyObject     = newChange(objectParameters, conditionHeaders+copyHeaders)
 	deleteObject   = newChange("versionId", "if-match x-amz-if-match-last-modified-time x-amz-if-match-size")
-	deleteObjects  = newChange("delete", checksumParameters)
-	createUpload   = newChange(objectParameters+"uploads", conditionHeaders) // Clients repeat them in the completion.
+	deleteObjects  = newChange("delete", checksumParameters).withSchema(deletionSchema)
+	createUpload   = newChange(objectParameters+"uploads", conditionHeaders)
 	uploadPart     = newChange(objectParameters+checksumParameters+"partNumber uploadId", digestHeaders)
 	uploadPartCopy = newChange("partNumber uploadId", objectParameters+copyHeaders+"x-amz-copy-source-range")
-	completeUpload = newChange(checksumParameters+"uploadId", objectParameters+conditionHeaders+"x-amz-mp-object-size")
-	abortUpload    = newChange("uploadId", "x-amz-if-match-initiated-time")
+	completeUpload = newChange(checksumParameters+"uploadId", objectParameters+conditionHeaders+"x-amz-mp-object-size").
+			withSchema(completionSchema)
+	abortUpload = newChange("uploadId", "x-amz-if-match-initiated-time")
 
-	createBucket    = newChange("x-amz-acl", "")
+	createBucket    = newChange("x-amz-acl", "").withSchema(bucketSchema)
 	deleteBucket    = newChange("", "")
 	changePolicy    = newChange("policy", checksumParameters)
-	changeCORS      = newChange("cors", checksumParameters)
+	changeCORS      = newChange("cors", checksumParameters).withSchema(corsSchema)
 	accessLifecycle = newChange("lifecycle", checksumParameters)
 )
 
@@ -110,11 +116,16 @@ var (
 
 func newRead(parameters, headers string) operation {
 	// A complete response is always a correct answer to If-None-Match.
-	return operation{parsePatterns(parameters), parsePatterns(headers + " if-none-match"), true}
+	return operation{parameters: parsePatterns(parameters), headers: parsePatterns(headers + " if-none-match"), isRead: true}
 }
 
 func newChange(parameters, headers string) operation {
-	return operation{parsePatterns(parameters), parsePatterns(headers), false}
+	return operation{parameters: parsePatterns(parameters), headers: parsePatterns(headers)}
+}
+
+func (o operation) withSchema(schema documentSchema) operation {
+	o.schema = schema
+	return o
 }
 
 // configurationNames are the subresources of a bucket that the library can read.
@@ -128,7 +139,7 @@ func validateConfigurationRead(request *fasthttp.RequestCtx) error {
 	if nameIndex < 0 || !isBucketGet(request) {
 		return nil
 	}
-	read := newChange(configurationNames[nameIndex], "")
+	read := newChange(configurationNames[nameIndex], "if-modified-since")
 	return read.validateRequest(request)
 }
 
@@ -138,6 +149,7 @@ func isBucketGet(request *fasthttp.RequestCtx) bool {
 }
 
 // validateRequest returns NotImplemented if the request has a query parameter or a header that o would ignore.
+// It also validates the XML in the body.
 func (o *operation) validateRequest(ctx context.Context) error {
 	request := getRequest(ctx)
 	var buffer [64]byte
@@ -146,7 +158,17 @@ func (o *operation) validateRequest(ctx context.Context) error {
 			return newNotImplementedError("This " + string(request.Method()) + " with ?" + string(name))
 		}
 	}
-	return o.validateHeader(&request.Request.Header)
+	if err := o.validateHeader(&request.Request.Header); err != nil {
+		return err
+	}
+	if o.schema == nil || request.IsDelete() {
+		return nil
+	}
+	document := request.Request.Body() // The library has read it, within a limit.
+	if _, err := io.Copy(io.Discard, verifyHeaderDigests(request, bytes.NewReader(document))); err != nil {
+		return err
+	}
+	return o.schema.validateDocument(document)
 }
 
 func (o *operation) allowsParameter(name, lowerName string) bool {
@@ -168,13 +190,17 @@ func (o *operation) validateHeader(header *fasthttp.RequestHeader) error {
 		case len(value) > 0 && guardedHeaders.containsName(lowerName) && !o.headers.containsName(lowerName):
 			return newNotImplementedError("This " + string(header.Method()) + " with " + string(name))
 		case o.isRead:
-		case len(value) > 0 && o.ignoresOption(lowerName):
+		case len(value) > 0 && (o.ignoresOption(lowerName) || o.ignoresCondition(lowerName)):
 			return newNotImplementedError("This " + string(header.Method()) + " with " + string(name))
-		case !isOptionAllowed(lowerName, string(value)), lowerName == "if-match" && string(value) == `""`:
+		case !isOptionAllowed(lowerName, string(value)), strings.HasSuffix(lowerName, "if-match") && len(bytes.Trim(value, `"`)) == 0:
 			return newNotImplementedError("This value of " + string(name))
 		}
 	}
 	return nil
+}
+
+func (o *operation) ignoresCondition(lowerName string) bool {
+	return strings.HasPrefix(lowerName, "if-") && !o.headers.containsName(lowerName)
 }
 
 // ignoresOption reports whether lowerName is an x-amz-* header or form field that o neither applies nor validates.

@@ -13,8 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/middlewares"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
 
@@ -103,38 +101,7 @@ func parseWriteOptions(ctx context.Context, key string, metadata map[string]stri
 		}
 	}
 	maps.Copy(options.metadata, metadata)
-	return options, cmp.Or(validateKey(key), validateMetadata(options.metadata), validateForm(ctx))
-}
-
-// getFormFields returns nil unless the request is the upload of a form.
-func getFormFields(ctx context.Context) map[string]string {
-	form, _ := ctx.Value(string(utils.ContextKeyObjectPostResult)).(middlewares.PostObjectResult)
-	return form.Fields
-}
-
-func validateForm(ctx context.Context) error {
-	fields := getFormFields(ctx)
-	switch {
-	case fields == nil:
-		return nil
-	case strings.Contains(fields["key"], "${filename}"):
-		// The library discards the file's name, so all uploads would overwrite one key.
-		return newNotImplementedError("${filename} in the key of a form")
-	case fields["if-match"] != "" || fields["if-none-match"] != "":
-		return newNotImplementedError("A condition in a form")
-	}
-	for name, value := range fields {
-		if value != "" && putObject.ignoresOption(name) {
-			return newNotImplementedError(name + " in a form")
-		}
-	}
-	// The signature of a form covers neither the query nor the header.
-	for name := range listOptions(ctx, nil) {
-		if name == storageClassOption || strings.HasPrefix(name, metadataPrefix) {
-			return newNotImplementedError(name + " outside the fields of a form")
-		}
-	}
-	return nil
+	return options, cmp.Or(validateKey(key), validateMetadata(options.metadata))
 }
 
 func validateKey(key string) error {

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,50 +12,57 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/utils"
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-// verifyPayload adds to body the digests that the library ignores, at least in a form or a presigned URL.
-func verifyPayload(ctx context.Context, body io.Reader) (io.Reader, error) {
-	request := getRequest(ctx)
+// verifyContentDigests adds to the bytes of an object or a part the digests that the library ignores.
+// storeBody verifies the x-amz-checksum-* of the header or the form.
+func verifyContentDigests(ctx context.Context, content io.Reader) (_ io.Reader, err error) {
+	request, fields := getRequest(ctx), getFormFields(ctx)
 	for _, fieldName := range []string{"Content-Digest", "Repr-Digest"} {
-		var err error
-		body, err = verifyDigestField(&request.Request.Header, fieldName, body)
-		if err != nil {
+		if content, err = verifyDigestField(&request.Request.Header, fieldName, content); err != nil {
 			return nil, err
 		}
 	}
-	if fields := getFormFields(ctx); fields["content-md5"] != "" {
-		return utils.NewHashReader(body, fields["content-md5"], utils.HashTypeContentMD5)
+	content = verifyPayloadHash(content, fields[payloadHashOption])
+	content = verifyHash(content, fields["content-md5"], utils.HashTypeContentMD5)
+	content = verifyPayloadHash(content, findQueryOption(request, payloadHashOption))
+	if request.QueryArgs().Has("X-Amz-Signature") {
+		content = verifyPayloadHash(content, string(request.Request.Header.Peek(payloadHashOption)))
 	}
-	if !request.QueryArgs().Has("X-Amz-Signature") {
-		return body, nil
+	for _, checksum := range listQueryChecksums(ctx) {
+		content = verifyHash(content, checksum.Value, getHashType(checksum.Algorithm))
 	}
-	digest := ""
-	for name, value := range listOptions(ctx, nil) {
-		isPayloadHash := name == "x-amz-content-sha256"
-		switch {
-		case name == "x-amz-trailer", isPayloadHash && utils.IsStreamingPayload(value),
-			name == "content-encoding" && utils.HasAwsChunkedEncoding(value):
-			// The library would pass the chunk framing and the trailer on as content.
-			return nil, newNotImplementedError("An aws-chunked body with a presigned URL")
-		case isPayloadHash && !utils.IsSpecialPayload(value):
-			digest = cmp.Or(digest, value) // The query comes first, and is always signed.
-		}
+	return content, nil
+}
+
+// verifyHeaderDigests adds to the whole body of a form or a document the digests in its header. The library verifies
+// those only in some operations and forms of authentication.
+func verifyHeaderDigests(request *fasthttp.RequestCtx, body io.Reader) io.Reader {
+	header := &request.Request.Header
+	body = verifyPayloadHash(body, string(header.Peek(payloadHashOption)))
+	return verifyHash(body, string(header.Peek("Content-MD5")), utils.HashTypeContentMD5)
+}
+
+func verifyPayloadHash(body io.Reader, payloadHash string) io.Reader {
+	if utils.IsSpecialPayload(payloadHash) {
+		return body
 	}
-	if digest == "" {
-		return body, nil
+	return verifyHash(body, payloadHash, utils.HashTypeSha256Hex)
+}
+
+// verifyHash returns an S3 error instead of io.EOF unless body has the expected value, or that is empty.
+func verifyHash(body io.Reader, expected string, hashType utils.HashType) io.Reader {
+	if expected == "" {
+		return body
 	}
-	return utils.NewHashReader(body, digest, utils.HashTypeSha256Hex)
+	verifier, _ := utils.NewHashReader(body, expected, hashType) // It fails only for an unknown type.
+	return verifier
 }
 
 // verifyDigestField adds to body the digests in a field of RFC 9530.
 func verifyDigestField(header *fasthttp.RequestHeader, fieldName string, body io.Reader) (io.Reader, error) {
-	if httpguts.HeaderValuesContainsToken([]string{string(header.Peek("Trailer"))}, fieldName) {
-		return nil, newNotImplementedError(fieldName + " in a trailer")
-	}
 	var values []string
 	for _, value := range header.PeekAll(fieldName) {
 		values = append(values, string(value))

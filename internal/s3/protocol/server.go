@@ -2,7 +2,7 @@
 // authorizes requests, and calls objectBackend, which keeps names in package index and bytes in package extents.
 //
 // Invariants:
-//   - A body reaches the index only after its io.EOF, at which the library reports a wrong digest or trailer.
+//   - A body reaches the index only after its io.EOF, which openContent returns only for a whole, verified body.
 //   - Strings of a request alias a buffer that fasthttp reuses, so nothing retains them. The index copies its arguments.
 //   - An option that the gateway does not apply is refused with NotImplemented.
 package protocol
@@ -101,7 +101,6 @@ func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
 		s3api.WithKeepAlive(),
 		s3api.WithAllowAnyRegion(),
 		s3api.WithDisableACL(),
-		s3api.WithHostStyle(options.Domain),
 		s3api.WithListBucketsScope(auth.ListBucketsScopeAccessible),
 		s3api.WithConcurrencyLimiter(options.MaxConnections, options.MaxConnections),
 		s3api.WithMiddleware("/", s.serveRequest))
@@ -117,7 +116,16 @@ func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
 // serveRequest wraps every request. The body of a download is sent after it returns.
 func (s *Server) serveRequest(c fiber.Ctx) error {
 	startedAt := time.Now()
+	wrapRawBody(c.RequestCtx())
+	hostBucket := findHostBucket(c.RequestCtx(), s.backend.Domain)
+	if hostBucket != "" {
+		moveBucketToPath(c, hostBucket)
+	}
 	err := s.routeRequest(c)
+	if hostBucket != "" {
+		removeBucketFromLocation(c, hostBucket)
+	}
+	reportStalledBody(c.RequestCtx())
 	decodeDeniedResources(c.RequestCtx())
 	header := &c.Response().Header
 	header.Set("X-Content-Type-Options", "nosniff")
@@ -135,7 +143,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 // routeRequest serves the requests that the library lacks, and passes the others to it.
 func (s *Server) routeRequest(c fiber.Ctx) error {
 	uri := c.Request().URI()
-	path := getPathStylePath(uri, s.backend.Domain)
+	path := string(uri.PathOriginal())
 	bucketName, key := splitEscapedPath(path)
 	switch {
 	case strings.HasPrefix(path, access.ReadPathPrefix):
