@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,7 +44,6 @@ type Page struct {
 // It lists the groups in batches, whose length follows from the largest group so far. So a dense library reads
 // one or two groups for a page, and a sparse one takes few round trips.
 func ListVideos(ctx context.Context, view peer.View, query PageQuery) (Page, error) {
-	view = view.TrackEpochs()
 	var groups []uint32
 	nextGroup := query.Part.FindGroupFrom(int(query.After.GetGroup()))
 	for nextGroup < len(view.Groups) && len(groups) < maxGroupsPerPage {
@@ -73,17 +73,47 @@ func ListVideos(ctx context.Context, view peer.View, query PageQuery) (Page, err
 		batchCount = min(neededCount, maxBatchGrowth*batchCount, len(groups))
 	}
 	if nextGroup >= len(view.Groups) {
-		// New groups change no other group, and may be in any cell. The holders of their videos have a map with them.
-		view.PingMembers(ctx, callTimeout)
 		var err error
-		if view, err = view.FetchNewestView(ctx); err != nil {
-			return Page{}, fmt.Errorf("list the groups of a newer map: %w", err)
+		if view, err = confirmGroupCount(ctx, view); err != nil {
+			return Page{}, fmt.Errorf("confirm the end of the listing: %w", err)
 		}
 	}
 	if nextGroup < len(view.Groups) {
 		page.Next = new(slices.MaxFunc([]videoid.ID{query.After, videoid.GetBucketStart(uint32(nextGroup), 0)}, videoid.Compare))
 	}
 	return page, nil
+}
+
+// confirmGroupCount returns a view with more groups than view, or one under which a quorum of each group knows no others.
+//
+// New groups change no other group, and may be in any cell, so it asks every member. The holders of their videos have a
+// map with them, and one of those answers unless more than a region plus two machines are silent.
+func confirmGroupCount(ctx context.Context, view peer.View) (peer.View, error) {
+	view = view.TrackEpochs()
+	hasAnswered := map[clustermap.NodeIndex]bool{}
+	pings := peer.BuildRequests(view.ListMembers(), &wire.PingRequest{})
+	for reply := range peer.Broadcast(ctx, view, wire.Ping, pings, peer.Options{Timeout: callTimeout}) {
+		hasAnswered[reply.Node] = reply.Err == nil
+	}
+	newest, err := view.FetchNewestView(ctx)
+	if err != nil || len(newest.Groups) > len(view.Groups) {
+		return newest, err
+	}
+	if len(newest.Nodes) > len(view.Nodes) {
+		return confirmGroupCount(ctx, newest)
+	}
+	for group := range uint32(len(newest.Groups)) {
+		var missing clustermap.SlotSet
+		for slot := range newest.GetCandidateSlots(group).All() {
+			if !hasAnswered[newest.GetNode(group, slot)] {
+				missing = missing.With(slot)
+			}
+		}
+		if !newest.IsWithinFaultBudget(group, missing) {
+			return newest, explainMissingSlots(newest, group, missing, func(node clustermap.NodeIndex) bool { return hasAnswered[node] })
+		}
+	}
+	return newest, nil
 }
 
 func listBatch(ctx context.Context, view peer.View, groups []uint32, query PageQuery) ([]Page, error) {
@@ -98,9 +128,23 @@ func listBatch(ctx context.Context, view peer.View, groups []uint32, query PageQ
 	return pages, calls.Wait()
 }
 
-// listGroup merges the lists of the group's candidates. An acknowledged video has a replica, a commit marker
+// listGroup lists a group under the newest slot list that one of its holders knows.
+func listGroup(ctx context.Context, view peer.View, group uint32, query PageQuery) (Page, error) {
+	view = view.TrackEpochs()
+	page, err := mergeCandidateLists(ctx, view, group, query)
+	if err == nil {
+		return page, nil
+	}
+	newest, mapErr := view.FetchNewestView(ctx)
+	if !newest.IsUnchangedSince(group, view.Epoch) && newest.Epoch > view.Epoch {
+		return listGroup(ctx, newest, group, query)
+	}
+	return Page{}, cmp.Or(mapErr, err)
+}
+
+// mergeCandidateLists merges the lists of the group's candidates. An acknowledged video has a replica, a commit marker
 // or a tombstone on at least one of them, if no more than a region plus two machines are missing.
-func listGroup(ctx context.Context, view peer.View, group uint32, query PageQuery) (page Page, err error) {
+func mergeCandidateLists(ctx context.Context, view peer.View, group uint32, query PageQuery) (page Page, err error) {
 	limit := query.Limit
 	request := &wire.ListVideosRequest{Group: group, Limit: limit}
 	if query.After.GetGroup() == group {
@@ -121,7 +165,7 @@ func listGroup(ctx context.Context, view peer.View, group uint32, query PageQuer
 		}
 	}
 	if missing := findMissingSlots(view.Map, group, answers); !view.IsWithinFaultBudget(group, missing) {
-		return Page{}, explainMissingSlots(view, group, missing, answers)
+		return Page{}, explainMissingSlots(view, group, missing, func(node clustermap.NodeIndex) bool { return answers[node] != nil })
 	}
 	for _, video := range merged {
 		if video.IsDeleted == query.ListsDeleted && (page.Next == nil || videoid.Compare(video.ID, *page.Next) <= 0) {
@@ -154,14 +198,12 @@ func mergeLists(left, right []wire.ListedVideo) []wire.ListedVideo {
 }
 
 // explainMissingSlots names the silent holders of missing, because the others may be waiting for them.
-func explainMissingSlots(view peer.View, group uint32, missing clustermap.SlotSet,
-	answers map[clustermap.NodeIndex]*wire.ListVideosResponse,
-) error {
+func explainMissingSlots(view peer.View, group uint32, missing clustermap.SlotSet, hasAnswered func(clustermap.NodeIndex) bool) error {
 	err := fmt.Errorf("list group=%d: %d of %d replica candidates are unreachable or catching up",
 		group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
 	var silentNames []string
 	for _, node := range view.GetHolders(group, missing) {
-		if answers[node] == nil {
+		if !hasAnswered(node) {
 			silentNames = append(silentNames, view.Nodes[node].Name)
 		}
 	}

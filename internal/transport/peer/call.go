@@ -54,14 +54,14 @@ func (view View) newRequest(method uint8, options Options) rpc.Request {
 // recordOutcome takes what response shows about node and its map, and returns the error of the call.
 func (view View) recordOutcome(node clustermap.NodeIndex, response rpc.Response) error {
 	network, name := view.network, view.Nodes[node].Name
+	epoch := clustermap.Epoch(response.Epoch)
+	view.recordEpoch(name, epoch) // A refusal such as wire.ErrStale names the newer map too.
 	if response.Err != nil {
 		if errors.Is(response.Err, rpc.ErrTimeout) {
 			view.RecordStatus(node, wire.StatusStalled)
 		}
 		return fmt.Errorf("call node=%s: %w", name, response.Err)
 	}
-	epoch := clustermap.Epoch(response.Epoch)
-	view.recordEpoch(name, epoch)
 	if epoch > network.maps.GetMap().Epoch {
 		// A failure is harmless: the next response triggers another attempt.
 		go func() { _ = network.maps.CatchUp(network.ctx, name, epoch) }()
