@@ -57,6 +57,9 @@ type Options struct {
 	// Token authorizes Upload (upload token), Delete (delete token), or every
 	// method (admin token). Reads never send it.
 	Token string
+	// DeletesS3Videos lets Delete remove the videos of the S3 gateway with a
+	// delete or admin token. Objects that need them become unreadable.
+	DeletesS3Videos bool
 
 	// MaxAttempts limits consecutive failed attempts of an operation. Default 8.
 	MaxAttempts int

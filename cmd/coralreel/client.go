@@ -15,6 +15,8 @@ import (
 type clientFlags struct {
 	target *targetFlags
 	isJSON bool
+	// deletesS3Videos is the flag --force-s3 of delete.
+	deletesS3Videos bool
 }
 
 // videoFile is the JSON output for an uploaded or downloaded video.
@@ -38,7 +40,9 @@ func (flags *clientFlags) newClient(needsToken bool) (*client.Client, error) {
 	if needsToken && resolved.Token == "" {
 		return nil, newUsageError("this command needs a token: pass --token or set %s", config.TokenVariable)
 	}
-	return client.New(client.Options{Endpoints: resolved.Endpoints, AdminEndpoints: resolved.AdminEndpoints, Token: resolved.Token})
+	return client.New(client.Options{
+		Endpoints: resolved.Endpoints, AdminEndpoints: resolved.AdminEndpoints, Token: resolved.Token, DeletesS3Videos: flags.deletesS3Videos,
+	})
 }
 
 // printLine prints value under --json, and text otherwise.

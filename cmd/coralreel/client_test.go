@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -195,6 +196,19 @@ func TestDownloadWritesIntoAPipe(t *testing.T) {
 	f.checkError(writer.Close())
 	if stdout, _ := f.runCommand(exitSuccess, "upload", fmt.Sprintf("/dev/fd/%d", reader.Fd())); !slices.Equal(f.listContents(stdout), []string{"video"}) {
 		t.Errorf("contents=%q", f.listContents(stdout))
+	}
+}
+
+func TestDeleteRefusesS3VideosUnlessForced(t *testing.T) {
+	f := newVideoCommandFixture(t)
+	for _, contentType := range []string{videoid.ContentTypeS3Extent, videoid.ContentTypeS3Journal} {
+		nativeID, s3ID := f.AddVideo([]byte("video"), ""), f.AddVideo([]byte("video"), contentType)
+		if _, stderr := f.runCommand(exitUsage, "delete", nativeID, s3ID); !strings.Contains(stderr, "--force-s3") || len(f.ListIDs()) != 2 {
+			t.Errorf("stderr=%q videoCount=%d expectedVideoCount=2", stderr, len(f.ListIDs()))
+		}
+		if f.runCommand(exitSuccess, "delete", "--force-s3", nativeID, s3ID); len(f.ListIDs()) != 0 {
+			t.Errorf("videoCount=%d expectedVideoCount=0", len(f.ListIDs()))
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
@@ -33,13 +34,16 @@ connected nodes stop serving the videos within 5 s. Deleting a video again also
 succeeds. It needs a delete or admin token, whose name the nodes' audit lines record.
 
 The argument - reads one ID or URL per line from stdin. If one is malformed, nothing
-is deleted.`,
+is deleted. The same holds if one belongs to the S3 gateway: delete its object through
+S3 instead.`,
 		Example: `  coralreel delete "$ID"
   coralreel delete --json - < takedowns.txt`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)
 	concurrency := command.Flags().IntP("concurrency", "j", defaultDeleteConcurrency, "number of simultaneous deletions")
+	command.Flags().BoolVar(&flags.deletesS3Videos, "force-s3", false,
+		"also delete videos of the S3 gateway, although objects or the index may need them")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runDelete(command, flags, arguments, *concurrency)
 	}
@@ -53,6 +57,11 @@ func runDelete(command *cobra.Command, flags *clientFlags, arguments []string, c
 	ids, err := collectVideoIDs(arguments, command.InOrStdin())
 	if err != nil {
 		return err
+	}
+	if !flags.deletesS3Videos {
+		if err := refuseS3Videos(ids); err != nil {
+			return err
+		}
 	}
 	cluster, err := flags.newClient(true)
 	if err != nil {
@@ -74,6 +83,17 @@ func runDelete(command *cobra.Command, flags *clientFlags, arguments []string, c
 		},
 		errorOutput: command.ErrOrStderr(),
 	}.run(command.Context())
+}
+
+// refuseS3Videos precedes the first deletion. Nodes refuse these videos too, but not before release 0.6.0.
+func refuseS3Videos(ids []string) error {
+	for _, text := range ids {
+		if id, err := videoid.Parse(text); err == nil && id.GetMediaType().IsS3() {
+			return newUsageError("nothing was deleted, because video %s belongs to the S3 gateway: delete its object through S3, "+
+				"or pass --force-s3 to destroy it although an object or the index may need it", id.GetLabel())
+		}
+	}
+	return nil
 }
 
 // collectVideoIDs returns the IDs in arguments, in which "-" stands for the lines of input.

@@ -150,6 +150,9 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 
 func (server *Server) handleDelete(request *http.Request, operation *audit.Operation) (response, error) {
 	id, err := server.authorizeChange(request, request.URL.Path[len(videoPathPrefix):], server.options.IsDeleteToken, "delete or admin")
+	if err == nil {
+		err = server.checkS3Deletion(request, id, operation)
+	}
 	if err != nil {
 		return response{}, err
 	}

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -30,6 +32,20 @@ func (server *Server) authorizeS3Upload(request *http.Request) error {
 		return err
 	}
 	return server.requireFormat(clustermap.FormatVersion2)
+}
+
+// checkS3Deletion keeps an operator from destroying the bytes or the names of S3 objects by accident. A gateway token needs
+// no parameter, because the gateways of release 0.5.0 send none.
+func (server *Server) checkS3Deletion(request *http.Request, id videoid.ID, operation *audit.Operation) error {
+	if !id.GetMediaType().IsS3() || hasToken(request, server.options.IsGatewayToken) && !hasToken(request, server.options.IsAdminToken) {
+		return nil
+	}
+	if isForced, _ := strconv.ParseBool(request.URL.Query().Get(httputil.ForceS3Parameter)); !isForced {
+		return newRequestError(http.StatusConflict, "the video belongs to the S3 gateway: delete its object through S3, "+
+			"or pass %s=true to destroy it although an object or the index may need it", httputil.ForceS3Parameter)
+	}
+	operation.AddField(httputil.ForceS3Parameter, "true")
+	return nil
 }
 
 func (server *Server) requireFormat(version clustermap.FormatVersion) error {

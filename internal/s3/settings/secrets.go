@@ -50,7 +50,7 @@ func (s *Settings) CreateMissingSecrets() error {
 
 // NewClient returns a client of the cluster that sends token.
 func (s *Settings) NewClient(token string) (*client.Client, error) {
-	options := client.Options{Endpoints: s.Endpoints, Token: token}
+	options := client.Options{Endpoints: s.Endpoints, Token: token, DeletesS3Videos: true}
 	if s.CAFile != "" {
 		certificatesPEM, err := os.ReadFile(s.CAFile)
 		if err != nil {
