@@ -38,17 +38,23 @@ func NewImporter(endpoints []string, token string) *Importer {
 	return &Importer{endpoints: endpoints, token: token, idle: make(chan *Client, maxIdleClients)}
 }
 
-// Import makes content durable under id. isNew is false if the cluster had the video already, and
-// then no bytes were sent. If every attempt fails, the error is client.ErrUnavailable.
+// Import makes content durable under id. isNew is false if the cluster had the video before the
+// last attempt, which then sent no bytes. If every attempt fails, the error is client.ErrUnavailable.
 //
 // It demotes a new video before it returns. Otherwise a library would need six times its size, most of
 // it on the fast disks, until the policy caught up.
 func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.ReaderAt) (isNew bool, err error) {
-	err = importer.callWithFailover(ctx, func(node *Client) error { return node.putVideo(ctx, id, content) })
-	if statusError, isAnswered := errors.AsType[*client.StatusError](err); isAnswered && statusError.StatusCode == http.StatusConflict {
+	attemptCount := 0
+	err = importer.callWithFailover(ctx, func(node *Client) error {
+		attemptCount++
+		return node.putVideo(ctx, id, content)
+	})
+	statusError, isAnswered := errors.AsType[*client.StatusError](err)
+	switch isStored := isAnswered && statusError.StatusCode == http.StatusConflict; {
+	case isStored && attemptCount == 1:
 		return false, nil
-	}
-	if err != nil {
+	case isStored: // A failed attempt may have stored it, so it needs its demotion.
+	case err != nil:
 		return false, err
 	}
 	// The video is durable whatever the outcome. If demotion is unsafe at present, the policy does it later.
@@ -58,7 +64,7 @@ func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.
 		}
 		return nil
 	})
-	return true, nil
+	return err == nil, nil
 }
 
 // ImportTombstone makes the deletion of id durable, whether or not the cluster has the video.
