@@ -29,6 +29,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One format version, raised by the operator](format-version.md)
 - [What a tombstone costs](tombstone-size.md)
 - [Verification by one holder, on the device](verification-on-the-device.md)
+- [An export restores the S3 names of one moment](s3-names-in-exports.md)
 
 ## Reads and transport
 

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +44,10 @@ the ID of every deleted video. It needs the admin token.
 Run it again to resume or to update the export: it verifies the files that exist,
 downloads the missing and the damaged ones, and moves those of deleted videos to
 DIRECTORY/deleted, which may be emptied. The export is complete only if the exit
-code is 0. It does not hold the cluster key: back up the authority directory too.`,
+code is 0. It does not hold the cluster key: back up the authority directory too.
+
+With an S3 gateway, run 'coralreel-s3 collection pause' a minute earlier: the export
+fails if an S3 video is collected before it is copied. Part 0 has all S3 videos.`,
 		Example: `  coralreel export /backup/library
   coralreel export /backup/library --concurrency 64 --json
   coralreel export /backup/part-3 --part 3/16`,
@@ -74,8 +78,11 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 	if err != nil && summary == (archive.Summary{}) {
 		return err
 	}
-	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary,
-		fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s tombstones, %s failed.",
-			formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted),
-			formatInteger(summary.Tombstones), formatInteger(summary.Failed))))
+	text := fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s tombstones, %s failed.",
+		formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted),
+		formatInteger(summary.Tombstones), formatInteger(summary.Failed))
+	if !summary.S3Time.IsZero() {
+		text += "\nAfter an import, restore the S3 names with: coralreel-s3 rebuild --until " + summary.S3Time.Format(time.RFC3339Nano)
+	}
+	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary, text))
 }

@@ -9,8 +9,10 @@
 //	DIRECTORY/deleted/ID                  the bytes of videos deleted since an earlier export; never imported
 //	DIRECTORY/incomplete/                 downloads in progress
 //	DIRECTORY/incomplete/added/           like tombstones/, for each ID that a complete manifest does not count yet
+//	DIRECTORY/incomplete/tombstones/      like tombstones/, for the S3 videos that a run drops if it completes; never imported
 //
-// The manifest of an export of one part of the library also has "part": "INDEX/COUNT".
+// The manifest of an export of one part of the library also has "part": "INDEX/COUNT". That of an export with S3 videos
+// has "s3_time", the moment whose S3 names it restores.
 //
 // Version 1 has no tombstones/. The names in its deleted/ are the only deletions that it knows.
 //
@@ -18,7 +20,8 @@
 //
 // Invariants: a file gets its name only once it is verified and fsynced. No verified video and no tombstone is
 // ever removed. A complete manifest describes the last export that verified every listed video. A later export
-// that fails leaves it valid, because each ID that it counts keeps its file or has a tombstone.
+// that fails leaves it valid, because each ID that it counts keeps its file or has a tombstone, and
+// no video that the S3 names of "s3_time" need gets a tombstone.
 package archive
 
 import (
@@ -28,6 +31,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -59,6 +63,8 @@ type Manifest struct {
 	SizeBytes  int64        `json:"size_bytes"`
 	Tombstones int64        `json:"tombstones"`
 	Part       videoid.Part `json:"part,omitzero"`
+	// S3Time is the argument of 'coralreel-s3 rebuild --until'. Exports before release 0.6.0 lack it.
+	S3Time time.Time `json:"s3_time,omitzero"`
 	// readErr is why the manifest had to be inferred.
 	readErr error
 }

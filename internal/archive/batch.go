@@ -7,6 +7,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,6 +43,8 @@ type Summary struct {
 	Failed  int64 `json:"failed"`
 	// Tombstones counts the deletions that the destination has from the source after the run.
 	Tombstones int64 `json:"tombstones"`
+	// S3Time is Manifest.S3Time, after a successful run.
+	S3Time time.Time `json:"s3_time,omitzero"`
 }
 
 // copyFunction brings one video to the destination. isNew is false if it was there already.

@@ -1,13 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +31,8 @@ type Source interface {
 	Stat(ctx context.Context, id string) (client.Video, error)
 	// VerifyVideo fails unless the cluster can read every byte of the video.
 	VerifyVideo(ctx context.Context, id string) error
+	// ConfirmNotDeleted also succeeds for a video that the cluster has lost.
+	ConfirmNotDeleted(ctx context.Context, id string) error
 }
 
 type exporter struct {
@@ -38,6 +40,7 @@ type exporter struct {
 	source Source
 	// earlier is the manifest that stays in force unless this run completes.
 	earlier Manifest
+	s3      *s3Snapshot
 }
 
 // Export brings options.Directory up to date with source: it records the tombstones, downloads the missing
@@ -48,7 +51,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 		return Summary{}, err
 	}
 	defer lock.Close()
-	exporter := exporter{Options: options, source: source}
+	exporter := exporter{Options: options, source: source, s3: new(s3Snapshot)}
 	if exporter.earlier, err = readEarlierManifest(options.Directory, options.Part); err != nil {
 		return Summary{}, err
 	}
@@ -59,26 +62,43 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 		return Summary{}, err
 	}
 	// Tombstones come first, so that even an interrupted export restores no video that was deleted before it.
-	summary, err := copyTombstones(ctx, options, parseIDs(source.ListDeletedPart(ctx, options.Part)),
-		func(_ context.Context, id videoid.ID) error { return exporter.writeTombstone(id) })
+	summary, err := copyTombstones(ctx, options, exporter.listSource(ctx, source.ListDeletedPart), exporter.recordDeletion)
 	if err != nil {
 		return summary, err
+	}
+	if err := exporter.s3.fixTime(ctx); err != nil {
+		return Summary{}, err
 	}
 	batch := newBatch(ctx, options)
 	if summary, err = batch.waitForSummary(exporter.startCopies(batch)); err != nil {
 		return summary, err
 	}
-	if summary.Tombstones, err = countTombstones(options.Directory); err != nil {
+	if err := exporter.checkS3Snapshot(ctx); err != nil {
+		return summary, err
+	}
+	return exporter.completeExport(ctx, summary)
+}
+
+// completeExport replaces the earlier manifest, once the directory has every video of this run.
+func (exporter exporter) completeExport(ctx context.Context, summary Summary) (_ Summary, err error) {
+	if err := exporter.commitS3Snapshot(ctx); err != nil {
+		return summary, err
+	}
+	if summary.Tombstones, err = countTombstones(exporter.Directory); err != nil {
 		return summary, err
 	}
 	// In the other order, a crash would leave IDs marked as added that the manifest counts.
-	if err := clearIncomplete(options.Directory, ""); err != nil {
+	if err := clearIncomplete(exporter.Directory, ""); err != nil {
 		return summary, err
 	}
-	return summary, writeManifest(options.Directory, Manifest{
+	err = writeManifest(exporter.Directory, Manifest{
 		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
-		Tombstones: summary.Tombstones, Part: options.Part,
+		Tombstones: summary.Tombstones, Part: exporter.Part, S3Time: exporter.s3.getTime(),
 	})
+	if err == nil {
+		summary.S3Time = exporter.s3.getTime()
+	}
+	return summary, err
 }
 
 // lockDirectory creates directory if needed, and excludes other exports until the result is closed.
@@ -120,16 +140,22 @@ func (exporter exporter) checkSource(ctx context.Context) error {
 	if len(ids) == 0 {
 		ids = sampleIDs(filepath.Join(exporter.Directory, tombstoneDirectoryName))
 	}
-	err := checkClusterKey(ctx, ids, exporter.checkReadable)
+	err := checkClusterKey(ctx, ids, func(ctx context.Context, id videoid.ID) error {
+		err := exporter.checkReadable(ctx, id)
+		// Lost videos must not stop the others. But a 503 proves nothing: a proxy or a node at its connection limit sends it for any ID.
+		if errors.Is(err, client.ErrUnavailable) {
+			return exporter.source.ConfirmNotDeleted(ctx, id.String())
+		}
+		return err
+	})
 	if errors.Is(err, client.ErrNotFound) {
 		return fmt.Errorf("export %q belongs to a cluster with another cluster key: check --endpoint, or use an empty directory",
 			exporter.Directory)
 	}
-	// A node authenticates an ID before it answers that the video is unavailable, and lost videos must not stop the others.
-	if answer, isAnswered := errors.AsType[*client.StatusError](err); err == nil || isAnswered && answer.StatusCode == http.StatusServiceUnavailable {
-		return nil
+	if err != nil {
+		return fmt.Errorf("compare the cluster key with that of export %q: %w", exporter.Directory, err)
 	}
-	return fmt.Errorf("compare the cluster key with that of export %q: %w", exporter.Directory, err)
+	return nil
 }
 
 // prepareDirectory turns an empty directory, or an earlier export, into an export of formatVersion.
@@ -196,7 +222,7 @@ func (exporter exporter) startCopies(batch *batch) error {
 		return nil
 	}
 	var previous videoid.ID
-	for id, err := range parseIDs(exporter.source.ListPart(batch.ctx, exporter.Part)) {
+	for id, err := range exporter.listSource(batch.ctx, exporter.source.ListPart) {
 		if err != nil {
 			return err
 		}
@@ -242,14 +268,21 @@ func (exporter exporter) exportListed(ctx context.Context, id videoid.ID) (isNew
 }
 
 func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
+	if isDeleted, err := exporter.hasDeferredTombstone(id); isDeleted || err != nil {
+		return false, cmp.Or(err, client.ErrDeleted)
+	}
 	path := getVideoPath(exporter.Directory, id)
 	if isNew = VerifyFile(path, id) != nil; isNew {
 		err = exporter.downloadFile(ctx, id, path)
 	} else if err = exporter.source.VerifyVideo(ctx, id.String()); err != nil { // A lost video stays listed while any record of it is left.
 		err = fmt.Errorf("the cluster does not serve it, so its file is kept: %w", err)
 	}
-	switch {
-	case errors.Is(err, client.ErrDeleted):
+	switch isDeleted := errors.Is(err, client.ErrDeleted); {
+	case isDeleted && isS3Content(id) && !isNew: // The names of the snapshot may need it, so it stays until the next run.
+		return false, nil
+	case isDeleted && isS3Content(id):
+		exporter.s3.recordMissing(id)
+	case isDeleted:
 		return false, exporter.moveToDeleted(id)
 	case errors.Is(err, client.ErrNotFound):
 		return false, newForeignFileError(path)

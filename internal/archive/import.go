@@ -39,12 +39,16 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 			"omit --part, or name that part's directory", options.Directory, manifest.Part, options.Part)
 	}
 	importer := &importer{directory: options.Directory, destination: destination}
+	// The export of a first part also has the S3 videos of the other parts.
+	isSelected := func(id videoid.ID) bool {
+		return options.Part.Contains(id) || options.Part.Index == 0 && !manifest.Part.Contains(id)
+	}
 	var otherTombstoneCount int64
-	tombstones := selectPart(listTombstones(options.Directory, manifest.Version), options.Part, func(id videoid.ID) error {
+	tombstones := selectPart(listTombstones(options.Directory, manifest.Version), isSelected, func(id videoid.ID) error {
 		otherTombstoneCount++
 		return importer.countID(id)
 	})
-	videos := selectPart(listVideos(options.Directory, orderDescending), options.Part, importer.countVideo)
+	videos := selectPart(listVideos(options.Directory, orderDescending), isSelected, importer.countVideo)
 	importer.checkKey = sync.OnceValue(func() error { return importer.importSample(ctx) })
 	deletions, err := copyTombstones(ctx, options, tombstones, importer.importTombstone)
 	if hasStoppedEarly(err) {
@@ -71,16 +75,18 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	case videoCount < manifest.Videos:
 		problem = fmt.Sprintf("has %d videos, but its manifest says %d", videoCount, manifest.Videos)
 	default:
+		summary.S3Time = manifest.S3Time
 		return summary, nil
 	}
 	return summary, fmt.Errorf("export %q %s; those that it has are imported", options.Directory, problem)
 }
 
-// selectPart yields the IDs of part. It passes the others to countOther, so that every part notices a missing file.
-func selectPart(ids iter.Seq2[videoid.ID, error], part videoid.Part, countOther func(videoid.ID) error) iter.Seq2[videoid.ID, error] {
+// selectPart yields the selected IDs. It passes the others to countOther, so that every part notices a missing file.
+func selectPart(ids iter.Seq2[videoid.ID, error], isSelected func(videoid.ID) bool, countOther func(videoid.ID) error,
+) iter.Seq2[videoid.ID, error] {
 	return func(yield func(videoid.ID, error) bool) {
 		for id, err := range ids {
-			if err == nil && !part.Contains(id) {
+			if err == nil && !isSelected(id) {
 				err = countOther(id)
 				if err == nil || errors.Is(err, client.ErrDeleted) {
 					continue

@@ -49,6 +49,15 @@ func (cluster fixedStatCluster) Stat(context.Context, string) (client.Video, err
 	return client.Video{}, cluster.statErr
 }
 
+func (cluster *mockCluster) ConfirmNotDeleted(context.Context, string) error { return nil }
+
+// overloadedCluster answers every request about a video with 503, as a proxy without a healthy node does.
+type overloadedCluster struct{ fixedStatCluster }
+
+func (cluster overloadedCluster) ConfirmNotDeleted(context.Context, string) error {
+	return cluster.statErr
+}
+
 // refusingCluster fails the import of the videos and the tombstones in refusals.
 type refusingCluster struct {
 	*mockCluster
@@ -92,7 +101,9 @@ func TestExportOfAnotherClusterKeyChangesNothing(t *testing.T) {
 	other.addVideo(100, 1)
 	_ = other.ImportTombstone(t.Context(), other.addVideo(101, 1))
 	h.checkExport(fixedStatCluster{other, client.ErrNotFound}, Summary{}, "another cluster key")
-	h.checkExport(fixedStatCluster{other, client.ErrUnavailable}, Summary{}, "compare the cluster key")
+	for _, failure := range []error{client.ErrUnavailable, &client.StatusError{StatusCode: 503}} {
+		h.checkExport(overloadedCluster{fixedStatCluster{other, failure}}, Summary{}, "compare the cluster key")
+	}
 	h.checkImport(newEmptyCluster(), Summary{Copied: 10}, "")
 }
 

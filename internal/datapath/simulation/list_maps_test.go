@@ -12,7 +12,9 @@ import (
 func TestIsolatedNodeDoesNotEndListing(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		gateway := cluster.getSpareNode(2)
-		cluster.failSteps(func(current step) bool { return current.method == methodFetchMap && current.process.node.region == gateway.region })
+		cluster.failSteps(func(current step) bool {
+			return current.method == methodFetchMap && current.process.node.region == gateway.region
+		})
 		heal := cluster.isolateRegion(gateway.region)
 		cluster.addGroup()
 		subject, err := cluster.uploadVideo(cluster.getHolder(0), 1, 100)
