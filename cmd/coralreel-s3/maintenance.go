@@ -11,15 +11,22 @@ import (
 )
 
 func newCheckpointCommand(flags *globalFlags) *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:     "checkpoint",
 		Short:   "Copy all names to the store now, and release the older journal",
 		Example: "  coralreel-s3 checkpoint --config s3.toml",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.runWithIndex(command, func(names *index.Index) error { return names.WriteCheckpoint(command.Context()) })
-		},
 	}
+	trustsDatabase := command.Flags().Bool("trust-database", false, "continue although the journal has other rows than the database")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithIndex(command, func(names *index.Index) error {
+			if *trustsDatabase {
+				return names.OverwriteJournal(command.Context())
+			}
+			return names.WriteCheckpoint(command.Context())
+		})
+	}
+	return command
 }
 
 func newCollectionCommand(flags *globalFlags) *cobra.Command {

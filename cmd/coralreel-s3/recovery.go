@@ -19,7 +19,7 @@ func newRebuildCommand(flags *globalFlags) *cobra.Command {
 		Short: "Restore a lost or outdated database from the journal in the store",
 		Long: `Restore a lost or outdated database from the journal in the store.
 
-Stop every gateway first. The command only reads the store, and you can repeat it after an interruption.`,
+Stop every gateway first. The command deletes nothing from the store, and changes the database only if it succeeds.`,
 		Example: "  CORALREEL_TOKEN=ADMIN_TOKEN coralreel-s3 rebuild --config s3.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -28,8 +28,12 @@ Stop every gateway first. The command only reads the store, and you can repeat i
 	command.Flags().BoolVar(&rebuildOptions.ShouldReplace, "replace", false, "also replace an index that is not outdated")
 	command.Flags().BoolVar(&rebuildOptions.SkipsUnreadableMarkers, "skip-unreadable-markers", false,
 		"continue although the cluster has lost a marker")
+	command.Flags().BoolVar(&rebuildOptions.AllowsMissingExtents, "allow-missing-extents", false,
+		"continue although the cluster lacks the bytes of some objects or parts")
+	command.Flags().StringVar(&rebuildOptions.KeptBranch, "keep-branch", "",
+		"restore this `BRANCH` of a journal that has several, and discard the others")
 	command.Flags().TimeVar(&rebuildOptions.Until, "until", time.Time{}, []string{time.RFC3339},
-		"discard the changes after this RFC 3339 `TIME`, such as the start of an export")
+		"discard the changes after this RFC 3339 `TIME`, such as the s3_time of an export")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := flags.loadIndexOptions(command)
 		if err != nil {
@@ -41,6 +45,13 @@ Stop every gateway first. The command only reads the store, and you can repeat i
 		}
 		if report.ForeignCount > 0 {
 			command.PrintErrf("Ignored journal videos of another names.key: %d\n", report.ForeignCount)
+		}
+		if report.MissingExtentCount > 0 {
+			command.PrintErrf("Missing extents: %d. `coralreel-s3 fsck` names their objects, which you should delete.\n",
+				report.MissingExtentCount)
+		}
+		if report.IsOutdated {
+			command.PrintErrln("Another database has written during the rebuild, so this one is already outdated. No gateway accepts it.")
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Rebuilt the index up to batch %d of %s.\nObjects: %d\nPages: %d\nSegments: %d\n",
 			report.Sequence, report.LastBatchAt.Format(time.RFC3339), report.ObjectCount, report.PageCount, report.SegmentCount)
@@ -80,7 +91,7 @@ func newFsckCommand(flags *globalFlags) *cobra.Command {
 		Short: "Compare the index with the store, and find orphaned videos",
 		Long: `Compare the index with the store, and find orphaned videos.
 
-It runs beside the gateways. It fails if an extent is missing or the journal is incomplete, but not for orphans.`,
+It runs beside the gateways. It fails if an extent is missing or the journal does not reproduce the rows, but not for orphans.`,
 		Example: "  CORALREEL_TOKEN=ADMIN_TOKEN coralreel-s3 fsck --config s3.toml --delete-orphans",
 		Args:    cobra.NoArgs,
 	}

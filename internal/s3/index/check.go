@@ -2,18 +2,20 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/client"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
 // DefaultOrphanAge is the age from which a video without a row counts as an orphan.
 const DefaultOrphanAge = 24 * time.Hour
+
+const maxRowCheckCount = 3
 
 // CheckOptions are the parameters of Check.
 type CheckOptions struct {
@@ -28,7 +30,7 @@ type CheckReport struct {
 	ObjectCount    int64           `json:"object_count"`
 	ExtentCount    int64           `json:"extent_count"`
 	MissingExtents []MissingExtent `json:"missing_extents"`
-	// Problems are the other inconsistencies. With any of them, no orphan is deleted.
+	// Problems are the other inconsistencies. With any of them, or a missing extent, no orphan is deleted.
 	Problems           []string `json:"problems"`
 	OrphanCount        int      `json:"orphan_count"`
 	OrphanBytes        int64    `json:"orphan_bytes"`
@@ -47,31 +49,32 @@ type MissingExtent struct {
 // consistencyCheck is one run of Check.
 type consistencyCheck struct {
 	*Index
-	report CheckReport
+	// database hides that of Index, so that no statement can reach another server.
+	database verifiedDatabase
+	report   CheckReport
 	// start is the head before the listing, which therefore has every video of the batches up to it.
 	start        head
 	orphanCutoff time.Time
-	// listedHashes has a hash of the ID of each listed extent.
-	listedHashes []uint64
-	hashSeed     maphash.Seed
-	// checkpoint is the one that a rebuild would use.
-	checkpoint journal.Video
+	extents      *extentListing
+	inventory    journalInventory
+	// neededIDs are the journal videos that a rebuild would read.
+	neededIDs videoIDSet
 	// orphanCandidates are the videos whose rows have yet to be looked up.
 	orphanCandidates []string
 	orphanIDs        []string
 }
 
-// Check compares the index with a listing of the store. It can run beside the gateways.
+// Check compares the index with a listing of the store, and with a replay of the journal. It can run beside the gateways.
 func (x *Index) Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	c := &consistencyCheck{
 		Index:        x,
 		report:       CheckReport{MissingExtents: []MissingExtent{}, Problems: []string{}},
 		orphanCutoff: time.UnixMilli(time.Now().Add(-options.OrphanAge).UnixMilli()),
-		hashSeed:     maphash.MakeSeed(),
+		extents:      newExtentListing(),
 	}
-	steps := []func(context.Context) error{c.checkStore, c.checkRows}
+	steps := []func(context.Context) error{c.listStore, c.checkBranches, c.checkRowsRepeatedly, c.findJournalOrphans}
 	if options.ShouldDeleteOrphans {
-		steps = []func(context.Context) error{c.commitOrphanCutoff, c.checkStore, c.checkRows, c.deleteOrphans}
+		steps = append(slices.Insert(steps, 0, c.commitOrphanCutoff), c.deleteOrphans)
 	}
 	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
@@ -85,102 +88,133 @@ func (c *consistencyCheck) addProblem(format string, arguments ...any) {
 	c.report.Problems = append(c.report.Problems, fmt.Sprintf(format, arguments...))
 }
 
-// checkStore lists the store, checks its journal and finds the orphans.
-func (c *consistencyCheck) checkStore(ctx context.Context) (err error) {
+// listStore also finds the orphans among the extents.
+func (c *consistencyCheck) listStore(ctx context.Context) (err error) {
+	c.database, err = c.verifyDatabase(ctx)
+	if err != nil {
+		return err
+	}
 	c.start, err = readHead(ctx, c.database)
 	if err != nil {
 		return err
 	}
-	inventory, err := c.readInventory(ctx, func(video client.Video) error {
-		if video.ContentType != videoid.ContentTypeS3Extent {
-			return nil
+	c.inventory, err = c.readInventory(ctx, func(extent client.Video) error {
+		if err := c.extents.addExtent(extent); err != nil || !extent.CreatedAt.Before(c.orphanCutoff) {
+			return err
 		}
-		c.listedHashes = append(c.listedHashes, maphash.String(c.hashSeed, video.ID))
-		if !video.CreatedAt.Before(c.orphanCutoff) {
-			return nil
-		}
-		return c.addOrphanCandidate(ctx, video.ID)
+		return c.addOrphanCandidate(ctx, extent.ID)
 	})
-	if err != nil {
-		return err
-	}
-	slices.Sort(c.listedHashes)
-	end, err := readSameHead(ctx, c.database, c.start)
-	if err != nil {
-		return err
-	}
-	c.checkJournal(inventory, end)
-	for _, video := range inventory.videos {
-		if c.mayBeOrphan(video) {
-			c.orphanCandidates = append(c.orphanCandidates, video.ID)
-		}
-	}
-	return c.resolveOrphanCandidates(ctx)
+	return err
 }
 
-// checkJournal checks that the store has no other index, and that a rebuild would reach c.start.
-func (c *consistencyCheck) checkJournal(inventory journalInventory, end head) {
-	if inventory.foreignCount > 0 {
-		c.addProblem("the store has journal videos of another names.key: foreignCount=%d", inventory.foreignCount)
+// checkBranches checks that the store has no change that the database neither has nor supersedes.
+func (c *consistencyCheck) checkBranches(ctx context.Context) error {
+	if c.inventory.foreignCount > 0 {
+		c.addProblem("the store has journal videos of another names.key: foreignCount=%d", c.inventory.foreignCount)
 	}
-	newestKnown := journal.Header{Epoch: end.Epoch, Sequence: end.getLastSequence()}
-	isAhead := func(video journal.Video) bool {
-		return video.IndexID != end.IndexID || journal.CompareBatches(video.Header, newestKnown) > 0
-	}
-	if slices.ContainsFunc(inventory.videos, isAhead) {
-		c.addProblem("the journal has a batch of another database: databaseSequence=%d", end.Applied.Sequence)
-	}
-	// The listing may have any subset of the batches after c.start.
-	startHeader := c.start.buildHeader(journal.KindSegment, c.start.Applied)
-	isLater := func(video journal.Video) bool { return journal.CompareBatches(video.Header, startHeader) > 0 }
-	replay, err := journal.PlanReplay(slices.DeleteFunc(slices.Clone(inventory.videos), isLater))
-	c.checkpoint = replay.Checkpoint
-	if err != nil {
+	ends, err := c.readBranchEnds(ctx, c.inventory.videos, time.Time{})
+	if isUnreadable(err) {
 		c.addProblem("%v: run `coralreel-s3 checkpoint`", err)
-	} else if last := replay.Segments[len(replay.Segments)-1]; last.BatchID != startHeader.BatchID {
-		c.addProblem("the journal lacks the database's last batch: journalSequence=%d databaseSequence=%d",
-			last.Sequence, startHeader.Sequence)
+		return nil
 	}
+	if err != nil {
+		return err
+	}
+	current, err := readHead(ctx, c.database)
+	if others := ends.listUncoveredChanges(current.getBranch()); err == nil && len(others) > 0 {
+		c.addProblem("the journal has changes of another database: %s: run `coralreel-s3 rebuild --replace`",
+			journal.FormatBranches(others))
+	}
+	return err
 }
 
-// checkRows checks that each extent of a row is in the store, and is counted in s3_videos.
-func (c *consistencyCheck) checkRows(ctx context.Context) error {
-	return scanRange(ctx, c.database, scanRowsStatement, allRows, func(rows []row) error {
-		var videoIDs, rowKeys []string
-		for _, scannedRow := range rows {
-			extents, err := decodeExtents(scannedRow)
-			if err != nil {
-				return err
-			}
-			for _, videoID := range listVideoIDs(extents) {
-				videoIDs = append(videoIDs, videoID)
-				rowKeys = append(rowKeys, scannedRow.Key)
-			}
-			if getKind(scannedRow.Key) == kindObject {
-				c.report.ObjectCount++
-			}
-		}
-		c.report.ExtentCount += int64(len(videoIDs))
-		const selectCounted = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
-		countedIDs, err := queryVideoIDs(ctx, c.database, selectCounted, videoIDs)
+// checkRowsRepeatedly starts again if a checkpoint has released journal videos before checkRows could read them.
+func (c *consistencyCheck) checkRowsRepeatedly(ctx context.Context) error {
+	readOldestSequence := func() (sequence int64, err error) {
+		_, err = sqldb.QueryRow(ctx, c.database, "SELECT coalesce(min(sequence), 0) FROM s3_journal", nil, &sequence)
+		return sequence, err
+	}
+	initialReport := c.report
+	for range maxRowCheckCount {
+		c.report = initialReport
+		startSequence, err := readOldestSequence()
 		if err != nil {
 			return err
 		}
-		for extentIndex, videoID := range videoIDs {
-			if err := c.checkExtent(ctx, rowKeys[extentIndex], videoID, countedIDs[videoID]); err != nil {
-				return err
-			}
+		journalErr, err := c.checkRows(ctx)
+		if err != nil || journalErr == nil {
+			return err
 		}
-		return nil
+		if !errors.Is(journalErr, journal.ErrGap) && !isUnreadable(journalErr) {
+			return journalErr
+		}
+		if endSequence, err := readOldestSequence(); err != nil || endSequence == startSequence {
+			c.addProblem("%v: run `coralreel-s3 checkpoint`", journalErr)
+			return err
+		}
+	}
+	return fmt.Errorf("a checkpoint has replaced the journal during each comparison: comparisonCount=%d", maxRowCheckCount)
+}
+
+// checkRows checks that a replay reproduces each row, and that each of its extents is in the store and in s3_videos.
+func (c *consistencyCheck) checkRows(ctx context.Context) (journalErr, err error) {
+	// The listing may have any subset of the videos that were uploaded while it ran.
+	start, videos, err := c.readRegisteredJournal(ctx, c.database, 0, c.inventory.videos)
+	if err != nil {
+		return nil, err
+	}
+	comparison, replay := c.startComparison(ctx, slices.Concat(c.inventory.videos, videos), start)
+	c.neededIDs = replay.CollectVideoIDs()
+	err = scanRange(ctx, c.database, scanRowsStatement, allRows, func(rows []row) error {
+		comparison.addScannedRows(ctx, rows)
+		return c.checkExtents(ctx, rows)
 	})
+	if err != nil {
+		return nil, err
+	}
+	end, laterVideos, err := c.readRegisteredJournal(ctx, c.database, start.Applied.Sequence+1, videos)
+	if err != nil {
+		return nil, err
+	}
+	if err := comparison.finishComparison(ctx, laterVideos, end); err != nil {
+		c.addProblem("%v", err)
+	}
+	return comparison.journalErr, nil
+}
+
+func (c *consistencyCheck) checkExtents(ctx context.Context, rows []row) error {
+	var videoIDs, rowKeys []string
+	for _, scannedRow := range rows {
+		extents, err := decodeExtents(scannedRow)
+		if err != nil {
+			return err
+		}
+		for _, videoID := range listVideoIDs(extents) {
+			videoIDs = append(videoIDs, videoID)
+			rowKeys = append(rowKeys, scannedRow.Key)
+		}
+		if getKind(scannedRow.Key) == kindObject {
+			c.report.ObjectCount++
+		}
+	}
+	c.report.ExtentCount += int64(len(videoIDs))
+	const selectCounted = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
+	countedIDs, err := queryVideoIDs(ctx, c.database, selectCounted, videoIDs)
+	if err != nil {
+		return err
+	}
+	for extentIndex, videoID := range videoIDs {
+		if err := c.checkExtent(ctx, rowKeys[extentIndex], videoID, countedIDs[videoID]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID string, isCounted bool) error {
-	_, isStored := slices.BinarySearch(c.listedHashes, maphash.String(c.hashSeed, videoID))
-	// The video may be newer than the listing.
-	isStored = isStored || c.store.Stat(ctx, videoID) == nil
-	if isStored && isCounted {
-		return nil
+	isStored, err := c.hasExtent(ctx, c.extents, videoID)
+	if err != nil || isStored && isCounted {
+		return err
 	}
 	// The row may have released the video since the scan read it.
 	currentRow, _, err := readVersionedRow(ctx, c.database, rowKey, readTimeout)
@@ -191,7 +225,10 @@ func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID stri
 	if err != nil || !slices.Contains(listVideoIDs(extents), videoID) {
 		return err
 	}
-	extent := c.describeExtent(rowKey, videoID)
+	extent := describeExtent(rowKey, videoID)
+	if bucket := c.validation.Load().bucketsByID[getBucketID(rowKey)]; bucket != nil {
+		extent.Bucket = bucket.Name
+	}
 	if !isCounted {
 		c.addProblem("an extent has no reference count: bucket=%q key=%q uploadID=%q: run `coralreel-s3 rebuild --replace`",
 			extent.Bucket, extent.Key, extent.UploadID)
@@ -202,15 +239,13 @@ func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID stri
 	return nil
 }
 
-func (c *consistencyCheck) describeExtent(rowKey, videoID string) MissingExtent {
+// describeExtent leaves Bucket empty.
+func describeExtent(rowKey, videoID string) MissingExtent {
 	extent := MissingExtent{VideoID: videoID}
 	if getKind(rowKey) == kindObject {
 		extent.Key = rowKey[bucketPrefixBytes:]
 	} else {
 		extent.UploadID, _ = decodeTerminatedKey(rowKey)
-	}
-	if bucket := c.validation.Load().bucketsByID[getBucketID(rowKey)]; bucket != nil {
-		extent.Bucket = bucket.Name
 	}
 	return extent
 }

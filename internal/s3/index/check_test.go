@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
@@ -66,11 +65,9 @@ func testUnregisteredCheckpoint(t testing.TB, f *fixture) {
 	requireSuccess(t, f.WriteCheckpoint(t.Context()))
 	f.putObject("key", "text")
 	requireSuccess(t, f.WriteCheckpoint(t.Context()))
-	inventory, err := f.readInventory(t.Context(), func(client.Video) error { return nil })
-	requireSuccess(t, err)
-	c := &consistencyCheck{Index: f.Index, start: f.getHead(), orphanCutoff: time.Now()}
-	c.checkJournal(inventory, c.start)
-	for _, video := range inventory.videos {
+	c := &consistencyCheck{Index: f.Index, orphanCutoff: time.Now(), extents: newExtentListing()}
+	requireSuccess(t, errors.Join(c.listStore(t.Context()), c.checkRowsRepeatedly(t.Context())))
+	for _, video := range c.inventory.videos {
 		if video.Kind == journal.KindPage || video.Kind == journal.KindCheckpoint {
 			video.UnixMillis -= 2 * DefaultOrphanAge.Milliseconds()
 			requireEqual(t, "mayBeOrphan", c.mayBeOrphan(video), video.Sequence < c.start.Applied.Sequence)
@@ -91,10 +88,13 @@ func TestScansReadEachRowOnce(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		const nameCount = 3*scanPageRowCount - 1 // With the bucket, the rows end exactly at the end of a page.
 		f.preloadNames(nameCount)
-		requireSuccess(t, f.WriteCheckpoint(t.Context()))
-		requireEqual(t, "rebuiltCount", f.requireEqualRebuild().ObjectCount, nameCount)
+		requireSuccess(t, f.OverwriteJournal(t.Context()))
+		rebuilt, err := Rebuild(t.Context(), buildOptions(createSQLitePath(t), f.videos), RebuildOptions{AllowsMissingExtents: true})
+		requireSuccess(t, err)
+		requireEqual(t, "rebuiltCounts", [2]int{int(rebuilt.ObjectCount), rebuilt.MissingExtentCount}, [2]int{nameCount, nameCount})
 		report := f.runCheck(CheckOptions{})
 		requireEqual(t, "objectCount", report.ObjectCount, nameCount)
+		requireEqual(t, "problems", report.Problems, []string{})
 		requireEqual(t, "missingCount", len(report.MissingExtents), nameCount)
 	})
 }

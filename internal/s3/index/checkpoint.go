@@ -1,9 +1,11 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,35 +56,81 @@ func (x *Index) writeCheckpointIfDue(ctx context.Context) error {
 	return x.runLongTask(ctx, x.WriteCheckpoint)
 }
 
-// WriteCheckpoint copies all rows to the store, and releases the journal before them for collection.
-//
-// The scan uses no snapshot, so each row is in the state of some batch between its start and its end.
+// WriteCheckpoint copies all rows to the store, and releases the journal before them for collection. It fails if
+// that journal is complete, and has other rows than the database.
+func (x *Index) WriteCheckpoint(ctx context.Context) error { return x.writeCheckpoint(ctx, false) }
+
+// OverwriteJournal is WriteCheckpoint for a database that is right where the journal differs.
+func (x *Index) OverwriteJournal(ctx context.Context) error { return x.writeCheckpoint(ctx, true) }
+
+// writeCheckpoint scans without a snapshot, so each row is in the state of some batch between its start and its end.
 // Segments have whole rows, so replaying them from the start corrects every row that has changed since.
-func (x *Index) WriteCheckpoint(ctx context.Context) error {
-	start, err := readHead(ctx, x.database)
+func (x *Index) writeCheckpoint(ctx context.Context, trustsDatabase bool) error {
+	// The segment at the start remains in the journal. This one is neither lost, nor has it a deleted name.
+	if _, err := x.Submit(ctx, Request{Barrier: &Barrier{}}); err != nil {
+		return err
+	}
+	database, err := x.verifyDatabase(ctx)
 	if err != nil {
 		return err
 	}
-	pageIDs, err := x.uploadPages(ctx, start)
+	start, earlierVideos, err := x.readRegisteredJournal(ctx, database, 0, nil)
 	if err != nil {
 		return err
 	}
-	// A record must not describe the tables of a rebuild in progress.
-	end, err := readSameHead(ctx, x.database, start)
+	comparison, _ := x.startComparison(ctx, earlierVideos, start)
+	pageIDs, err := x.uploadPages(ctx, database, start, comparison)
 	if err != nil {
 		return err
 	}
-	payload := encodeValue(&checkpointRecord{StartSequence: start.Applied.Sequence, PageIDs: pageIDs})
-	record, err := x.uploadJournalVideo(ctx, buildCheckpointHeader(journal.KindCheckpoint, end), payload)
+	end, videos, err := x.readRegisteredJournal(ctx, database, start.Applied.Sequence, earlierVideos)
 	if err != nil {
 		return err
 	}
-	record.StartSequence = start.Applied.Sequence
-	err = x.database.RunTransaction(ctx, func(q sqldb.Querier) error { return commitCheckpoint(ctx, q, start, record) })
+	if err := comparison.finishComparison(ctx, videos, end); err != nil && !trustsDatabase {
+		return err
+	}
+	if err := comparison.journalErr; err != nil {
+		if !errors.Is(err, journal.ErrGap) && !isUnreadable(err) {
+			return err
+		}
+		x.options.Logger.Warn("the checkpoint replaces an incomplete journal", "error", err)
+	}
+	record, err := x.uploadRecord(ctx, checkpointRecord{start.Applied.Sequence, pageIDs}, videos, end)
+	if err != nil {
+		return err
+	}
+	err = database.RunTransaction(ctx, func(q sqldb.Querier) error { return commitCheckpoint(ctx, q, record) })
 	if err == nil {
 		x.metrics.checkpoints.Inc()
 	}
 	return err
+}
+
+// uploadRecord completes a checkpoint, once it has read the segments that its replay needs. videos has them.
+func (x *Index) uploadRecord(ctx context.Context, record checkpointRecord, videos []journal.Video, end head) (journal.Video, error) {
+	segmentIDs, err := listSegmentIDsAfter(videos, record.StartSequence-1, end)
+	if err == nil {
+		err = x.downloadChanges(ctx, segmentIDs, func([]changeSet) error { return nil })
+	}
+	if err != nil {
+		return journal.Video{}, fmt.Errorf("verify the segments of the checkpoint: %w", err)
+	}
+	video, err := x.uploadVerifiedVideo(ctx, buildCheckpointHeader(journal.KindCheckpoint, end), encodeValue(&record))
+	video.StartSequence = record.StartSequence
+	return video, err
+}
+
+func (s *storage) uploadVerifiedVideo(ctx context.Context, header journal.Header, payload []byte) (journal.Video, error) {
+	video, err := s.uploadJournalVideo(ctx, header, payload)
+	if err != nil {
+		return journal.Video{}, err
+	}
+	stored, err := s.downloadEncodedPayload(ctx, video.ID)
+	if err == nil && !bytes.Equal(stored, payload) {
+		err = fmt.Errorf("a journal video differs from its upload: id=%s", video.ID)
+	}
+	return video, err
 }
 
 func buildCheckpointHeader(kind journal.Kind, current head) journal.Header {
@@ -91,53 +139,51 @@ func buildCheckpointHeader(kind journal.Kind, current head) journal.Header {
 	return header
 }
 
-// readSameHead returns the head, unless the database was rebuilt or has lost a batch since start.
-func readSameHead(ctx context.Context, q sqldb.Querier, start head) (head, error) {
-	current, err := readHead(ctx, q)
-	switch {
-	case err != nil:
-		return head{}, err
-	case current.isStale:
-		return head{}, ErrStaleDatabase
-	case current.databaseID != start.databaseID || current.Applied.Sequence < start.Applied.Sequence:
-		return head{}, errors.New("the database was rebuilt or restored during the scan")
-	default:
-		return current, nil
-	}
-}
-
 // uploadPages registers each page at once, so that fsck spares it, and a later checkpoint releases it
 // even if this one fails.
-func (x *Index) uploadPages(ctx context.Context, start head) (pageIDs []string, err error) {
+func (x *Index) uploadPages(
+	ctx context.Context, database verifiedDatabase, start head, comparison *rowComparison,
+) (pageIDs []string, err error) {
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(pageUploadConcurrency)
 	var videos []*journal.Video
-	var rows []row
+	var page changeSet
 	pageBytes := 0
 	startUpload := func() {
-		page := changeSet{Rows: rows}
+		fullPage := page
 		video := &journal.Video{}
 		videos = append(videos, video)
-		rows = make([]row, 0, len(rows))
+		page = changeSet{}
 		pageBytes = 0
 		uploads.Go(func() (err error) {
-			*video, err = x.uploadJournalVideo(ctx, buildCheckpointHeader(journal.KindPage, start), encodeValue(&page))
+			*video, err = x.uploadVerifiedVideo(ctx, buildCheckpointHeader(journal.KindPage, start), encodeValue(&fullPage))
 			if err != nil {
 				return err
 			}
-			return registerJournalVideos(ctx, x.database, *video)
+			return registerJournalVideos(ctx, database, *video)
 		})
 	}
-	scanErr := scanRange(ctx, x.database, scanRowsStatement, allRows, func(scannedRows []row) error {
+	reserveBytes := func(sizeBytes int) {
+		if pageBytes > checkpointPageBytes {
+			startUpload()
+		}
+		pageBytes += sizeBytes
+	}
+	scanErr := scanRange(ctx, database, scanRowsStatement, allRows, func(scannedRows []row) error {
+		comparison.addScannedRows(ctx, scannedRows)
 		for _, scannedRow := range scannedRows {
-			if pageBytes > checkpointPageBytes {
-				startUpload()
-			}
-			rows = append(rows, scannedRow)
-			pageBytes += scannedRow.getSizeBytes()
+			reserveBytes(scannedRow.getSizeBytes())
+			page.Rows = append(page.Rows, scannedRow)
 		}
 		return nil
 	})
+	// This scan follows that of the rows, so it has the extents of each row that was replaced before it was copied.
+	if scanErr == nil {
+		scanErr = scanGarbage(ctx, database, func(videoID string) {
+			reserveBytes(len(videoID))
+			page.UnusedVideoIDs = append(page.UnusedVideoIDs, videoID)
+		})
+	}
 	if scanErr == nil {
 		startUpload()
 	}
@@ -151,10 +197,7 @@ func (x *Index) uploadPages(ctx context.Context, start head) (pageIDs []string, 
 }
 
 // commitCheckpoint keeps the segment at the checkpoint's start, so that the journal always has one.
-func commitCheckpoint(ctx context.Context, q sqldb.Querier, start head, record journal.Video) error {
-	if _, err := readSameHead(ctx, q, start); err != nil {
-		return err
-	}
+func commitCheckpoint(ctx context.Context, q sqldb.Querier, record journal.Video) error {
 	if err := registerJournalVideos(ctx, q, record); err != nil {
 		return err
 	}

@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
 const (
@@ -17,11 +19,13 @@ const (
 	collectedVideosPerSecond = 1000
 	// deletionConcurrency reaches that rate at 128 ms for each deletion.
 	deletionConcurrency = 128
+	// garbagePageRowCount is large, because each page sorts all videos that one transaction has released.
+	garbagePageRowCount = 50_000
 )
 
 // collectGarbage deletes the videos that have had no reference for Options.CollectionDelay.
 //
-// It needs no fence. A count reaches 0 only through a durable batch or checkpoint, and never rises again:
+// A count reaches 0 only through a durable batch or checkpoint, and never rises again:
 // a request references either its own new videos, or those of a current row.
 func (x *Index) collectGarbage(ctx context.Context) error {
 	for {
@@ -39,11 +43,22 @@ func (x *Index) collectGarbage(ctx context.Context) error {
 }
 
 func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount int, err error) {
-	const selectGarbage = `SELECT video_id FROM s3_videos WHERE reference_count = 0 AND changed_at <= ?
-		AND (SELECT collection_paused_until <= ? AND NOT is_stale FROM s3_head) ORDER BY changed_at LIMIT ?`
-	arguments := []any{now.Add(-x.options.CollectionDelay).UnixMilli(), now.UnixMilli(), collectedVideosPerSecond}
+	database, err := x.verifyDatabase(ctx)
+	if err != nil {
+		return 0, err
+	}
 	garbageIDs := videoIDSet{}
-	if err := x.database.Query(ctx, selectGarbage, arguments, garbageIDs.addRow); err != nil {
+	err = database.runWithHead(ctx, func(q sqldb.Querier, current head) error {
+		// Until a segment records the takeover, another history may need these videos.
+		if current.awaitsTakeover() || !current.hasJournaledTerm() || current.getPauseEnd().After(now) {
+			return nil
+		}
+		const selectGarbage = `SELECT video_id FROM s3_videos WHERE reference_count = 0 AND changed_at <= ?
+			ORDER BY changed_at LIMIT ?`
+		arguments := []any{now.Add(-x.options.CollectionDelay).UnixMilli(), collectedVideosPerSecond}
+		return q.Query(ctx, selectGarbage, arguments, garbageIDs.addRow)
+	})
+	if err != nil {
 		return 0, err
 	}
 	deletionContext, cancel := context.WithTimeout(ctx, 30*time.Second)
@@ -54,7 +69,7 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount in
 	const postpone = "UPDATE s3_videos SET changed_at = ? WHERE video_id = ?"
 	for _, videoID := range undeletedIDs {
 		delete(garbageIDs, videoID)
-		if _, err := x.database.Execute(ctx, postpone, now.UnixMilli(), encodeVideoID(videoID)); err != nil {
+		if _, err := database.Execute(ctx, postpone, now.UnixMilli(), encodeVideoID(videoID)); err != nil {
 			return 0, err
 		}
 	}
@@ -63,10 +78,37 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount in
 	// After a failover, the batch that released a video may be pending again, and will then decrement its count.
 	// The comparison is not an equality, so that the planner cannot prefer the index s3_garbage.
 	const deleteRows = "DELETE FROM s3_videos WHERE reference_count < 1 AND video_id %s"
-	if _, err := queryVideoIDs(ctx, x.database, deleteRows, deletedIDs); err != nil {
+	if _, err := queryVideoIDs(ctx, database, deleteRows, deletedIDs); err != nil {
 		return 0, err
 	}
 	return len(deletedIDs), deletionErr
+}
+
+// scanGarbage passes each video that awaits collection to visit. No statement is open while visit runs.
+func scanGarbage(ctx context.Context, q sqldb.Querier, visit func(videoID string)) error {
+	const statement = `SELECT changed_at, video_id FROM s3_videos WHERE reference_count = 0 AND changed_at >= ?
+		AND (changed_at > ? OR video_id > ?) ORDER BY changed_at, video_id LIMIT ?`
+	var changedAt int64
+	lastID := []byte{}
+	for {
+		var videoIDs []string
+		err := q.Query(ctx, statement, []any{changedAt, changedAt, lastID, garbagePageRowCount}, func(scan sqldb.ScanFunc) error {
+			err := scan(&changedAt, &lastID)
+			if err == nil {
+				videoIDs = append(videoIDs, videoid.ID(lastID).String())
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, videoID := range videoIDs {
+			visit(videoID)
+		}
+		if len(videoIDs) < garbagePageRowCount {
+			return nil
+		}
+	}
 }
 
 // deleteVideos deletes videos from the store in parallel. It returns those that remain, and the first error.
@@ -92,6 +134,6 @@ func (s *storage) deleteVideos(ctx context.Context, videoIDs []string) (undelete
 // PauseCollection keeps unreferenced videos in the store until the given time, for an export.
 // Deletions that are in progress end within a minute.
 func (x *Index) PauseCollection(ctx context.Context, until time.Time) error {
-	_, err := x.database.Execute(ctx, "UPDATE s3_head SET collection_paused_until = ?", until.UnixMilli())
+	_, err := x.Submit(ctx, Request{Barrier: &Barrier{CollectionPausedUntilMillis: new(until.UnixMilli())}})
 	return err
 }

@@ -36,15 +36,11 @@ func (w *writer) commitNextBatch(ctx context.Context) error {
 		w.writerTrigger.Wait(ctx, requestPollPeriod)
 		return nil
 	}
-	if w.state.OwnerID != w.serverID {
-		return w.takeOverIndex(ctx)
-	}
-	// A copy of a SQLite file writes without a takeover. Once this batch has deleted a marker, an earlier
-	// deletion by such a copy cannot be detected.
-	if err := w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat); err != nil {
+	// No batch begins while the cluster has lost a marker, because it may have lost a deletion with it.
+	if err := w.checkMarkers(ctx, w.state.listMarkerIDs(), w.store.Stat); err != nil {
 		return err
 	}
-	pending, previousRows, err := w.prepareBatch(ctx)
+	pending, previousRows, err := w.prepareBatch(ctx, &w.queue)
 	if err != nil {
 		return err
 	}
@@ -56,30 +52,35 @@ func (w *writer) commitNextBatch(ctx context.Context) error {
 	return nil
 }
 
-// recoverPendingBatch starts a term. A segment of this epoch would supersede all earlier ones, so the
-// markers must show first that the database has every acknowledged batch.
+// recoverPendingBatch follows an election. The markers must show first that the database has every acknowledged batch.
 func (w *writer) recoverPendingBatch(ctx context.Context) error {
 	if err := w.confirmMarkers(ctx); err != nil {
 		return err
 	}
-	// A rebuilt database takes over only with its first request, so that a rehearsal fences nothing.
-	if (head{headState: w.state, serverID: w.serverID}).awaitsTakeover() {
+	if !w.state.isOwnedBy(w.serverID) {
 		if err := w.takeOverIndex(ctx); err != nil {
 			return err
 		}
 	}
-	if !w.state.hasPendingBatch() {
+	if w.state.hasPendingBatch() {
+		pending, err := readPendingBatch(ctx, w.database, w.state.Pending)
+		if err != nil {
+			return err
+		}
+		if err := w.completeBatch(ctx, pending, map[string]row{}); err != nil {
+			return err
+		}
+	}
+	if w.state.hasJournaledTerm() {
 		return nil
 	}
-	pending, err := readPendingBatch(ctx, w.database, w.state.Pending)
+	// The first batch of a term is empty. A copy that takes over before it ends knows nothing of this term,
+	// and so does not supersede its segment.
+	pending, previousRows, err := w.prepareBatch(ctx, &requestQueue{})
 	if err != nil {
 		return err
 	}
-	// While the store refuses deletions, each term would otherwise upload another copy of the segment.
-	if _, err := w.deleteVideos(ctx, pending.RetiredMarkerIDs); err != nil {
-		return err
-	}
-	return w.completeBatch(ctx, pending, map[string]row{})
+	return w.completeBatch(ctx, pending, previousRows)
 }
 
 func readPendingBatch(ctx context.Context, q sqldb.Querier, expected position) (pending batch, err error) {
@@ -119,10 +120,10 @@ func (w *writer) changeState(ctx context.Context, body func(sqldb.Querier) (head
 }
 
 // prepareBatch is step 1. It also returns the rows that it read.
-func (w *writer) prepareBatch(ctx context.Context) (pending batch, previousRows map[string]row, err error) {
+func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending batch, previousRows map[string]row, err error) {
 	var encodedSubmissions [][]byte
 	err = w.changeState(ctx, func(q sqldb.Querier) (headState, error) {
-		encodedSubmissions = w.queue.popBatch()
+		encodedSubmissions = queue.popBatch()
 		submissions := make([]submission, len(encodedSubmissions))
 		for submissionIndex, encoded := range encodedSubmissions {
 			if err := decodeValue(encoded, &submissions[submissionIndex]); err != nil {
@@ -130,6 +131,10 @@ func (w *writer) prepareBatch(ctx context.Context) (pending batch, previousRows 
 			}
 		}
 		stored, err := loadSnapshot(ctx, q, submissions)
+		if err != nil {
+			return headState{}, err
+		}
+		stored.usedOrphanIDs, err = findUsedOrphans(ctx, q, w.state, submissions)
 		if err != nil {
 			return headState{}, err
 		}
@@ -141,11 +146,13 @@ func (w *writer) prepareBatch(ctx context.Context) (pending batch, previousRows 
 		if err != nil {
 			return headState{}, err
 		}
-		pending.RetiredMarkerIDs = w.state.MarkerIDs
+		nextState = nextState.recordEvaluation(pending, submissions)
+		pending.Changes.State = nextState.buildSegmentState()
+		pending.RetiredMarkerIDs = w.state.MarkerIDs[:1]
 		return nextState, insertPendingBatch(ctx, q, pending)
 	})
 	if err == nil {
-		w.queue.pushFront(encodedSubmissions[len(pending.Outcome.Responses):]...)
+		queue.pushFront(encodedSubmissions[len(pending.Outcome.Responses):]...)
 	}
 	return pending, previousRows, err
 }
@@ -157,8 +164,7 @@ func insertPendingBatch(ctx context.Context, q sqldb.Querier, pending batch) err
 
 // completeBatch performs steps 2 and 3.
 func (w *writer) completeBatch(ctx context.Context, pending batch, previousRows map[string]row) error {
-	segment, newMarkerID, err := w.storeBatch(ctx, pending)
-	if err != nil {
+	if err := w.storeBatch(ctx, pending); err != nil {
 		return err
 	}
 	defer w.pollTrigger.Fire()
@@ -166,39 +172,45 @@ func (w *writer) completeBatch(ctx context.Context, pending batch, previousRows 
 		if err := applyChanges(ctx, q, pending.Changes, previousRows); err != nil {
 			return headState{}, err
 		}
-		if err := registerJournalVideos(ctx, q, segment); err != nil {
+		if err := registerJournalVideos(ctx, q, w.uploads.segment); err != nil {
 			return headState{}, err
 		}
-		return w.state.finishBatch(newMarkerID), publishOutcome(ctx, q, pending.Outcome)
+		return w.state.finishBatch(w.uploads.marker.ID), publishOutcome(ctx, q, pending.Outcome)
 	})
 }
 
-// storeBatch is step 2.
-func (w *writer) storeBatch(ctx context.Context, pending batch) (segment journal.Video, newMarkerID string, err error) {
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.Go(func() (err error) {
-		header := w.state.buildHeader(journal.KindSegment, w.state.Pending)
-		segment, err = w.uploadJournalVideo(ctx, header, encodeValue(&pending.Changes))
-		if err != nil {
+// batchUploads are the videos of a pending batch. While the store refuses deletions, each election would
+// otherwise upload more copies of them.
+type batchUploads struct {
+	term            int64
+	position        position
+	segment, marker journal.Video
+}
+
+// storeBatch is step 2. It sets w.uploads.
+func (w *writer) storeBatch(ctx context.Context, pending batch) error {
+	if w.uploads.term != w.state.Lineage.Term || w.uploads.position != w.state.Pending {
+		w.uploads = batchUploads{term: w.state.Lineage.Term, position: w.state.Pending}
+	}
+	var uploads errgroup.Group
+	startUpload := func(video *journal.Video, kind journal.Kind, payload []byte) {
+		uploads.Go(func() (err error) {
+			if video.ID == "" {
+				*video, err = w.uploadJournalVideo(ctx, w.state.buildHeader(kind, w.state.Pending), payload)
+			}
 			return err
-		}
-		w.metrics.journalBytes.Add(float64(segment.SizeBytes))
-		// A database that was rebuilt during a slow upload lacks this segment, and may have taken over.
-		return w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat)
-	})
-	requests.Go(func() error {
-		marker, err := w.uploadJournalVideo(ctx, w.state.buildHeader(journal.KindMarker, w.state.Pending), nil)
-		newMarkerID = marker.ID
+		})
+	}
+	startUpload(&w.uploads.segment, journal.KindSegment, encodeValue(&pending.Changes))
+	startUpload(&w.uploads.marker, journal.KindMarker, nil)
+	if err := uploads.Wait(); err != nil {
 		return err
-	})
-	requests.Go(func() error {
-		if _, err := w.deleteVideos(ctx, pending.RetiredMarkerIDs); err != nil {
-			return fmt.Errorf("delete the retired marker: %w", err)
-		}
-		return w.confirmMarkers(ctx)
-	})
-	err = requests.Wait()
-	return segment, newMarkerID, err
+	}
+	if _, err := w.deleteVideos(ctx, pending.RetiredMarkerIDs); err != nil {
+		return fmt.Errorf("delete the retired marker: %w", err)
+	}
+	w.metrics.journalBytes.Add(float64(w.uploads.segment.SizeBytes))
+	return w.confirmMarkers(ctx)
 }
 
 func publishOutcome(ctx context.Context, q sqldb.Querier, published outcome) error {

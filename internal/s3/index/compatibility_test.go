@@ -30,7 +30,8 @@ func checkStoredJournal(t testing.TB, f *fixture, path string) {
 		store.ImportVideo(videoID, video)
 	}
 	options := buildOptions(f.createDatabase(t), store)
-	report, err := Rebuild(t.Context(), options, RebuildOptions{})
+	// The files have no extents.
+	report, err := Rebuild(t.Context(), options, RebuildOptions{AllowsMissingExtents: true})
 	requireSuccess(t, err)
 	requireEqual(t, "pageCount", report.PageCount, 1)
 

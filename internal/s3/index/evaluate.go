@@ -21,6 +21,8 @@ const (
 type snapshot struct {
 	rows         map[string]row
 	objectCounts map[int64]int64
+	// usedOrphanIDs are the OrphanIDs of the requests that the database needs.
+	usedOrphanIDs videoIDSet
 }
 
 // evaluation applies the requests of one batch to a snapshot, without I/O. An operation returns its
@@ -113,7 +115,7 @@ func (e *evaluation) evaluateSubmission(submitted submission, result *Result) er
 	case request.DeleteAccessKey != nil:
 		return e.deleteAccessKey(request.DeleteAccessKey)
 	case request.Barrier != nil:
-		return nil // beginBatch has raised the cutoff.
+		return e.releaseOrphans(request.Barrier)
 	default:
 		return ErrInvalidRequest // A gateway of a later release has submitted an unknown operation.
 	}

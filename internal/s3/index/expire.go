@@ -90,8 +90,12 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 	if err != nil {
 		return err
 	}
+	database, err := x.verifyDatabase(ctx)
+	if err != nil {
+		return err
+	}
 	scan := func(prefix string, expirePage func(context.Context, calendar, []row) error) error {
-		return scanRange(ctx, x.database, scanSummariesStatement, getPrefixRange(prefix), func(rows []row) error {
+		return scanRange(ctx, database, scanSummariesStatement, getPrefixRange(prefix), func(rows []row) error {
 			wait.Sleep(ctx, expiryPagePeriod)
 			return expirePage(ctx, today, rows)
 		})
@@ -106,7 +110,7 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 	if err := errors.Join(scan(kindUpload, x.expireUploads), scan(kindCompletion, x.expireUploads)); err != nil {
 		return err
 	}
-	_, err = x.database.Execute(ctx, "UPDATE s3_head SET expired_at = ?", today.getMidnight().UnixMilli())
+	_, err = database.Execute(ctx, "UPDATE s3_head SET expired_at = ?", today.getMidnight().UnixMilli())
 	return err
 }
 

@@ -28,6 +28,8 @@ const (
 	readLeaseRenewalPeriod = 500 * time.Millisecond
 )
 
+var errChangedDatabase = errors.New("the database has changed since its verification")
+
 // rowVersionColumns selects the fields of a rowVersion from s3_head.
 const rowVersionColumns = sqldb.ServerID + ", database_id, sequence"
 
@@ -45,7 +47,7 @@ func (v rowVersion) isSameDatabase(other rowVersion) bool {
 // checkSuccessor returns an error unless actual is from the same server and database as v, and is no older.
 func (v rowVersion) checkSuccessor(actual rowVersion) error {
 	if !v.isSameDatabase(actual) || actual.sequence < v.sequence {
-		return fmt.Errorf("the database has changed since its verification: actual=%+v verified=%+v", actual, v)
+		return fmt.Errorf("%w: actual=%+v verified=%+v", errChangedDatabase, actual, v)
 	}
 	return nil
 }
@@ -59,7 +61,7 @@ type readLease struct {
 // requireReadLease returns nil once a lease covers the poll that began at startedAt, and has read current.
 func (x *Index) requireReadLease(ctx context.Context, current head, startedAt clock.Instant) error {
 	held := x.readLease.Load()
-	// The gateway of a SQLite database has no other server, and keeps serving in an isolated region.
+	// The gateway of a SQLite database keeps serving in an isolated region. Its renewals only detect a copy's takeover.
 	isExpired := x.gatewayLock == nil && (clock.Clock{}).GetElapsed(held.startedAt) >= readLeaseDuration
 	if isExpired || current.awaitsTakeover() || !held.version.isSameDatabase(current.getVersion()) {
 		return x.acquireReadLease(ctx, current, startedAt)
@@ -71,7 +73,7 @@ func (x *Index) requireReadLease(ctx context.Context, current head, startedAt cl
 // faster than they can be confirmed. But it confirms them itself, so a batch that begins after start also counts.
 func (x *Index) acquireReadLease(ctx context.Context, start head, startedAt clock.Instant) error {
 	for current := start; current.Applied.Sequence <= start.getLastSequence(); {
-		err := x.checkMarkers(ctx, current.listMarkerIDs(), x.store.ConfirmNotDeleted)
+		err := x.checkMarkers(ctx, current.listConfirmedIDs(), x.store.ConfirmNotDeleted)
 		if err == nil {
 			break
 		}

@@ -289,8 +289,40 @@ func TestFailoverDuringCollectionKeepsReferenceCounts(t *testing.T) {
 		backup := f.putWithBackup("key", "second")
 		collector := f.openReader(f.database)
 		collector.store = deletionHookStore{f.videos, func() { restoreTables(t, f.database, backup) }}
-		collector.collectAllGarbage(1)
+		_, err := collector.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay))
+		requireError(t, err, errChangedDatabase)
 		time.Sleep(leaseDuration)
+		f.requireEqualRebuild()
+	})
+}
+
+// losingStore loses one video once lostID is set.
+type losingStore struct {
+	Store
+	lostID atomic.Pointer[string]
+}
+
+func (s *losingStore) Stat(ctx context.Context, videoID string) error {
+	if lostID := s.lostID.Load(); lostID != nil && *lostID == videoID {
+		return client.ErrUnavailable
+	}
+	return s.Store.Stat(ctx, videoID)
+}
+
+func TestLostMarkerBlocksBatches(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.Close())
+		store := &losingStore{Store: f.videos}
+		f = f.openProcess(buildOptions(f.options.Database, store))
+		f.putObject("key", "old")
+		store.lostID.Store(&f.getHead().OwnerMarkerIDs[0])
+		f.submitRequest(f.buildPut("key", "new"), ErrUnavailable)
+
+		replacedCount, err := ReplaceMarkers(t.Context(), f.options)
+		requireSuccess(t, err)
+		requireEqual(t, "replacedCount", replacedCount, 1)
+		f.putObject("key", "new")
 		f.requireEqualRebuild()
 	})
 }

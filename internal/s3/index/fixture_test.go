@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
@@ -41,6 +43,8 @@ type hookedStore struct {
 	*indextest.Store
 	mutex      sync.Mutex
 	uploadHook func(upload func() (string, error)) (string, error)
+	// pageHook runs once, before the next upload of a checkpoint's page.
+	pageHook atomic.Pointer[func()]
 }
 
 func (s *hookedStore) setUploadHook(hook func(upload func() (string, error)) (string, error)) {
@@ -50,6 +54,12 @@ func (s *hookedStore) setUploadHook(hook func(upload func() (string, error)) (st
 }
 
 func (s *hookedStore) UploadJournalVideo(ctx context.Context, video []byte) (string, error) {
+	key, keyErr := journal.NewKey(testNamesKey)
+	if header, err := key.DecodeHeader(video); errors.Join(keyErr, err) == nil && header.Kind == journal.KindPage {
+		if action := s.pageHook.Swap(nil); action != nil {
+			(*action)()
+		}
+	}
 	s.mutex.Lock()
 	hook := s.uploadHook
 	s.mutex.Unlock()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
 //go:generate go tool msgp -unexported -io=false -tests=false -o formats_gen.go
@@ -30,8 +32,20 @@ func (r row) getSizeBytes() int { return len(r.Key) + len(r.Summary) + len(r.Con
 type changeSet struct {
 	// Rows have distinct keys. Those of a segment ascend.
 	Rows []row
-	// UnusedVideoIDs are the extents of the batch's requests that no row references.
+	// UnusedVideoIDs await collection, unless a row references them. In a segment, they are the orphans and the
+	// extents of its requests. The last pages of a checkpoint have all that were not yet collected.
 	UnusedVideoIDs []string
+	// State is nil in a page, and in a segment of journal version 1 or 2.
+	State *segmentState `msg:"State,omitempty"`
+}
+
+// segmentState is the part of headState that a rebuild needs.
+type segmentState struct {
+	Lineage                     journal.Lineage
+	CollectionPausedUntilMillis int64
+	// NextMarkerID is deleted by the next batch, once its segment is durable.
+	NextMarkerID  string
+	OwnerMarkerID string
 }
 
 // checkpointRecord is the payload of a journal.KindCheckpoint video.
@@ -58,13 +72,23 @@ type headState struct {
 	Applied position
 	// Pending is the batch in s3_pending, or the zero value. Its segment may or may not be stored.
 	Pending position
-	// The next batch deletes MarkerIDs, and each batch after it one of SpareMarkerIDs.
-	MarkerIDs      []string
-	SpareMarkerIDs []string
-	// OwnerID is the sqldb.ServerID of the last takeover, or 0 in a new or rebuilt database.
+	// Lineage is that of the last batch, or of the next one if a takeover has followed it. Its Term is
+	// noTerm after a rebuild, and 0 before the first takeover of a new or migrated database.
+	Lineage journal.Lineage
+	// Each batch deletes the first of MarkerIDs, and appends another.
+	MarkerIDs []string
+	// OwnerMarkerIDs are the first markers that a takeover deletes. Schema 1 used its spare markers for that.
+	OwnerMarkerIDs []string `msg:"SpareMarkerIDs"`
+	// TiebreakerIDs has one set, or after a rebuild all that the store had.
+	TiebreakerIDs [][]string
+	// OwnerID is the sqldb.ServerID of the last takeover, or noOwnerID until the next one has finished.
 	OwnerID int64
-	// ReplacedMarkerIDs are the markers that an unfinished takeover has to delete.
+	// A takeover deletes ReplacedMarkerIDs, then confirms RetainedMarkerIDs, and then deletes these too.
+	// Neither needs to be readable.
 	ReplacedMarkerIDs []string
+	RetainedMarkerIDs []string
+	// CollectionPausedUntilMillis is the time before which no unreferenced video is deleted.
+	CollectionPausedUntilMillis int64
 	// InheritedSequence is that of the batch that was pending during the last takeover.
 	InheritedSequence int64
 	// OrphanCutoffMillis is the time before which fsck may delete any extent that has no row.
@@ -75,7 +99,7 @@ type headState struct {
 type batch struct {
 	Changes changeSet
 	Outcome outcome
-	// RetiredMarkerIDs are deleted beside the upload of the segment.
+	// RetiredMarkerIDs are deleted after the upload of the segment.
 	RetiredMarkerIDs []string
 }
 

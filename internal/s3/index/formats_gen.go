@@ -106,48 +106,74 @@ func (z *batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *changeSet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Rows"
-	o = append(o, 0x82, 0xa4, 0x52, 0x6f, 0x77, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
-	for za0001 := range z.Rows {
-		// check for omitted fields
-		zb0002Len := uint32(3)
-		var zb0002Mask uint8 /* 3 bits */
-		_ = zb0002Mask
-		if z.Rows[za0001].Summary == nil {
-			zb0002Len--
-			zb0002Mask |= 0x2
-		}
-		if z.Rows[za0001].Content == nil {
-			zb0002Len--
-			zb0002Mask |= 0x4
-		}
-		// variable map header, size zb0002Len
-		o = append(o, 0x80|uint8(zb0002Len))
-
-		// skip if no fields are to be emitted
-		if zb0002Len != 0 {
-			// string "k"
-			o = append(o, 0xa1, 0x6b)
-			o = msgp.AppendString(o, z.Rows[za0001].Key)
-			if (zb0002Mask & 0x2) == 0 { // if not omitted
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendBytes(o, z.Rows[za0001].Summary)
-			}
-			if (zb0002Mask & 0x4) == 0 { // if not omitted
-				// string "c"
-				o = append(o, 0xa1, 0x63)
-				o = msgp.AppendBytes(o, z.Rows[za0001].Content)
-			}
-		}
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.State == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "UnusedVideoIDs"
-	o = append(o, 0xae, 0x55, 0x6e, 0x75, 0x73, 0x65, 0x64, 0x56, 0x69, 0x64, 0x65, 0x6f, 0x49, 0x44, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.UnusedVideoIDs)))
-	for za0002 := range z.UnusedVideoIDs {
-		o = msgp.AppendString(o, z.UnusedVideoIDs[za0002])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Rows"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+		for za0001 := range z.Rows {
+			// check for omitted fields
+			zb0002Len := uint32(3)
+			var zb0002Mask uint8 /* 3 bits */
+			_ = zb0002Mask
+			if z.Rows[za0001].Summary == nil {
+				zb0002Len--
+				zb0002Mask |= 0x2
+			}
+			if z.Rows[za0001].Content == nil {
+				zb0002Len--
+				zb0002Mask |= 0x4
+			}
+			// variable map header, size zb0002Len
+			o = append(o, 0x80|uint8(zb0002Len))
+
+			// skip if no fields are to be emitted
+			if zb0002Len != 0 {
+				// string "k"
+				o = append(o, 0xa1, 0x6b)
+				o = msgp.AppendString(o, z.Rows[za0001].Key)
+				if (zb0002Mask & 0x2) == 0 { // if not omitted
+					// string "s"
+					o = append(o, 0xa1, 0x73)
+					o = msgp.AppendBytes(o, z.Rows[za0001].Summary)
+				}
+				if (zb0002Mask & 0x4) == 0 { // if not omitted
+					// string "c"
+					o = append(o, 0xa1, 0x63)
+					o = msgp.AppendBytes(o, z.Rows[za0001].Content)
+				}
+			}
+		}
+		// string "UnusedVideoIDs"
+		o = append(o, 0xae, 0x55, 0x6e, 0x75, 0x73, 0x65, 0x64, 0x56, 0x69, 0x64, 0x65, 0x6f, 0x49, 0x44, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.UnusedVideoIDs)))
+		for za0002 := range z.UnusedVideoIDs {
+			o = msgp.AppendString(o, z.UnusedVideoIDs[za0002])
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "State"
+			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+			if z.State == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.State.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "State")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -243,6 +269,23 @@ func (z *changeSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "State":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.State = nil
+			} else {
+				if z.State == nil {
+					z.State = new(segmentState)
+				}
+				bts, err = z.State.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "State")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,6 +307,12 @@ func (z *changeSet) Msgsize() (s int) {
 	s += 15 + msgp.ArrayHeaderSize
 	for za0002 := range z.UnusedVideoIDs {
 		s += msgp.StringPrefixSize + len(z.UnusedVideoIDs[za0002])
+	}
+	s += 6
+	if z.State == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.State.Msgsize()
 	}
 	return
 }
@@ -351,9 +400,9 @@ func (z *checkpointRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 14
 	// string "IndexID"
-	o = append(o, 0x8a, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x49, 0x44)
+	o = append(o, 0x8e, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x49, 0x44)
 	o = msgp.AppendInt64(o, z.IndexID)
 	// string "Epoch"
 	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
@@ -372,6 +421,13 @@ func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pending")
 		return
 	}
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
 	// string "MarkerIDs"
 	o = append(o, 0xa9, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.MarkerIDs)))
@@ -380,9 +436,18 @@ func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "SpareMarkerIDs"
 	o = append(o, 0xae, 0x53, 0x70, 0x61, 0x72, 0x65, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SpareMarkerIDs)))
-	for za0002 := range z.SpareMarkerIDs {
-		o = msgp.AppendString(o, z.SpareMarkerIDs[za0002])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OwnerMarkerIDs)))
+	for za0002 := range z.OwnerMarkerIDs {
+		o = msgp.AppendString(o, z.OwnerMarkerIDs[za0002])
+	}
+	// string "TiebreakerIDs"
+	o = append(o, 0xad, 0x54, 0x69, 0x65, 0x62, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TiebreakerIDs)))
+	for za0003 := range z.TiebreakerIDs {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.TiebreakerIDs[za0003])))
+		for za0004 := range z.TiebreakerIDs[za0003] {
+			o = msgp.AppendString(o, z.TiebreakerIDs[za0003][za0004])
+		}
 	}
 	// string "OwnerID"
 	o = append(o, 0xa7, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x49, 0x44)
@@ -390,9 +455,18 @@ func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ReplacedMarkerIDs"
 	o = append(o, 0xb1, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacedMarkerIDs)))
-	for za0003 := range z.ReplacedMarkerIDs {
-		o = msgp.AppendString(o, z.ReplacedMarkerIDs[za0003])
+	for za0005 := range z.ReplacedMarkerIDs {
+		o = msgp.AppendString(o, z.ReplacedMarkerIDs[za0005])
 	}
+	// string "RetainedMarkerIDs"
+	o = append(o, 0xb1, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RetainedMarkerIDs)))
+	for za0006 := range z.RetainedMarkerIDs {
+		o = msgp.AppendString(o, z.RetainedMarkerIDs[za0006])
+	}
+	// string "CollectionPausedUntilMillis"
+	o = append(o, 0xbb, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+	o = msgp.AppendInt64(o, z.CollectionPausedUntilMillis)
 	// string "InheritedSequence"
 	o = append(o, 0xb1, 0x49, 0x6e, 0x68, 0x65, 0x72, 0x69, 0x74, 0x65, 0x64, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
 	o = msgp.AppendInt64(o, z.InheritedSequence)
@@ -444,6 +518,12 @@ func (z *headState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
+		case "Lineage":
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
 		case "MarkerIDs":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -467,19 +547,51 @@ func (z *headState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SpareMarkerIDs")
+				err = msgp.WrapError(err, "OwnerMarkerIDs")
 				return
 			}
-			if cap(z.SpareMarkerIDs) >= int(zb0003) {
-				z.SpareMarkerIDs = (z.SpareMarkerIDs)[:zb0003]
+			if cap(z.OwnerMarkerIDs) >= int(zb0003) {
+				z.OwnerMarkerIDs = (z.OwnerMarkerIDs)[:zb0003]
 			} else {
-				z.SpareMarkerIDs = make([]string, zb0003)
+				z.OwnerMarkerIDs = make([]string, zb0003)
 			}
-			for za0002 := range z.SpareMarkerIDs {
-				z.SpareMarkerIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
+			for za0002 := range z.OwnerMarkerIDs {
+				z.OwnerMarkerIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SpareMarkerIDs", za0002)
+					err = msgp.WrapError(err, "OwnerMarkerIDs", za0002)
 					return
+				}
+			}
+		case "TiebreakerIDs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TiebreakerIDs")
+				return
+			}
+			if cap(z.TiebreakerIDs) >= int(zb0004) {
+				z.TiebreakerIDs = (z.TiebreakerIDs)[:zb0004]
+			} else {
+				z.TiebreakerIDs = make([][]string, zb0004)
+			}
+			for za0003 := range z.TiebreakerIDs {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TiebreakerIDs", za0003)
+					return
+				}
+				if cap(z.TiebreakerIDs[za0003]) >= int(zb0005) {
+					z.TiebreakerIDs[za0003] = (z.TiebreakerIDs[za0003])[:zb0005]
+				} else {
+					z.TiebreakerIDs[za0003] = make([]string, zb0005)
+				}
+				for za0004 := range z.TiebreakerIDs[za0003] {
+					z.TiebreakerIDs[za0003][za0004], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "TiebreakerIDs", za0003, za0004)
+						return
+					}
 				}
 			}
 		case "OwnerID":
@@ -489,23 +601,48 @@ func (z *headState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ReplacedMarkerIDs":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReplacedMarkerIDs")
 				return
 			}
-			if cap(z.ReplacedMarkerIDs) >= int(zb0004) {
-				z.ReplacedMarkerIDs = (z.ReplacedMarkerIDs)[:zb0004]
+			if cap(z.ReplacedMarkerIDs) >= int(zb0006) {
+				z.ReplacedMarkerIDs = (z.ReplacedMarkerIDs)[:zb0006]
 			} else {
-				z.ReplacedMarkerIDs = make([]string, zb0004)
+				z.ReplacedMarkerIDs = make([]string, zb0006)
 			}
-			for za0003 := range z.ReplacedMarkerIDs {
-				z.ReplacedMarkerIDs[za0003], bts, err = msgp.ReadStringBytes(bts)
+			for za0005 := range z.ReplacedMarkerIDs {
+				z.ReplacedMarkerIDs[za0005], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ReplacedMarkerIDs", za0003)
+					err = msgp.WrapError(err, "ReplacedMarkerIDs", za0005)
 					return
 				}
+			}
+		case "RetainedMarkerIDs":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainedMarkerIDs")
+				return
+			}
+			if cap(z.RetainedMarkerIDs) >= int(zb0007) {
+				z.RetainedMarkerIDs = (z.RetainedMarkerIDs)[:zb0007]
+			} else {
+				z.RetainedMarkerIDs = make([]string, zb0007)
+			}
+			for za0006 := range z.RetainedMarkerIDs {
+				z.RetainedMarkerIDs[za0006], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RetainedMarkerIDs", za0006)
+					return
+				}
+			}
+		case "CollectionPausedUntilMillis":
+			z.CollectionPausedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectionPausedUntilMillis")
+				return
 			}
 		case "InheritedSequence":
 			z.InheritedSequence, bts, err = msgp.ReadInt64Bytes(bts)
@@ -533,19 +670,30 @@ func (z *headState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *headState) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Int64Size + 6 + msgp.Int64Size + 8 + z.Applied.Msgsize() + 8 + z.Pending.Msgsize() + 10 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.Int64Size + 6 + msgp.Int64Size + 8 + z.Applied.Msgsize() + 8 + z.Pending.Msgsize() + 8 + z.Lineage.Msgsize() + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.MarkerIDs {
 		s += msgp.StringPrefixSize + len(z.MarkerIDs[za0001])
 	}
 	s += 15 + msgp.ArrayHeaderSize
-	for za0002 := range z.SpareMarkerIDs {
-		s += msgp.StringPrefixSize + len(z.SpareMarkerIDs[za0002])
+	for za0002 := range z.OwnerMarkerIDs {
+		s += msgp.StringPrefixSize + len(z.OwnerMarkerIDs[za0002])
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0003 := range z.TiebreakerIDs {
+		s += msgp.ArrayHeaderSize
+		for za0004 := range z.TiebreakerIDs[za0003] {
+			s += msgp.StringPrefixSize + len(z.TiebreakerIDs[za0003][za0004])
+		}
 	}
 	s += 8 + msgp.Int64Size + 18 + msgp.ArrayHeaderSize
-	for za0003 := range z.ReplacedMarkerIDs {
-		s += msgp.StringPrefixSize + len(z.ReplacedMarkerIDs[za0003])
+	for za0005 := range z.ReplacedMarkerIDs {
+		s += msgp.StringPrefixSize + len(z.ReplacedMarkerIDs[za0005])
 	}
-	s += 18 + msgp.Int64Size + 19 + msgp.Int64Size
+	s += 18 + msgp.ArrayHeaderSize
+	for za0006 := range z.RetainedMarkerIDs {
+		s += msgp.StringPrefixSize + len(z.RetainedMarkerIDs[za0006])
+	}
+	s += 28 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size
 	return
 }
 
@@ -968,6 +1116,89 @@ func (z *row) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *row) Msgsize() (s int) {
 	s = 1 + 2 + msgp.StringPrefixSize + len(z.Key) + 2 + msgp.BytesPrefixSize + len(z.Summary) + 2 + msgp.BytesPrefixSize + len(z.Content)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *segmentState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Lineage"
+	o = append(o, 0x84, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	// string "CollectionPausedUntilMillis"
+	o = append(o, 0xbb, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+	o = msgp.AppendInt64(o, z.CollectionPausedUntilMillis)
+	// string "NextMarkerID"
+	o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44)
+	o = msgp.AppendString(o, z.NextMarkerID)
+	// string "OwnerMarkerID"
+	o = append(o, 0xad, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44)
+	o = msgp.AppendString(o, z.OwnerMarkerID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *segmentState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Lineage":
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		case "CollectionPausedUntilMillis":
+			z.CollectionPausedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectionPausedUntilMillis")
+				return
+			}
+		case "NextMarkerID":
+			z.NextMarkerID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextMarkerID")
+				return
+			}
+		case "OwnerMarkerID":
+			z.OwnerMarkerID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnerMarkerID")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *segmentState) Msgsize() (s int) {
+	s = 1 + 8 + z.Lineage.Msgsize() + 28 + msgp.Int64Size + 13 + msgp.StringPrefixSize + len(z.NextMarkerID) + 14 + msgp.StringPrefixSize + len(z.OwnerMarkerID)
 	return
 }
 

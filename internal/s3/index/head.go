@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -27,8 +29,9 @@ type head struct {
 	serverID int64
 	lease    lease
 	// isStale is set once a gateway has found that the database lacks a batch of the journal.
-	isStale                     bool
-	collectionPausedUntilMillis int64
+	isStale bool
+	// schema1PausedUntilMillis is a pause of schema 1, which the first takeover moves to headState.
+	schema1PausedUntilMillis int64
 	// expiredAtMillis is the midnight before the last complete lifecycle scan.
 	expiredAtMillis int64
 }
@@ -37,8 +40,16 @@ func (h head) getVersion() rowVersion {
 	return rowVersion{h.serverID, h.databaseID, h.Applied.Sequence}
 }
 
-// awaitsTakeover reports whether the batches so far were those of another server.
-func (h head) awaitsTakeover() bool { return h.OwnerID != 0 && h.OwnerID != h.serverID }
+// awaitsTakeover reports whether another copy of the database may still acknowledge batches.
+func (h head) awaitsTakeover() bool { return !h.isOwnedBy(h.serverID) }
+
+// getPauseEnd returns the time before which no unreferenced video may be deleted.
+func (h head) getPauseEnd() time.Time {
+	if h.Lineage.Term == 0 {
+		return time.UnixMilli(h.schema1PausedUntilMillis)
+	}
+	return time.UnixMilli(h.CollectionPausedUntilMillis)
+}
 
 // generateID returns a positive random number.
 func generateID() int64 { return rand.Int64() | 1 }
@@ -55,7 +66,7 @@ func readHead(ctx context.Context, q sqldb.Querier) (head, error) {
 	var h head
 	var state []byte
 	isFound, err := sqldb.QueryRow(ctx, q, statement, nil, &state, &h.databaseID, &h.lease.writerID,
-		&h.lease.renewalCount, &h.isStale, &h.collectionPausedUntilMillis, &h.expiredAtMillis, &h.serverID)
+		&h.lease.renewalCount, &h.isStale, &h.schema1PausedUntilMillis, &h.expiredAtMillis, &h.serverID)
 	if err != nil {
 		return head{}, err
 	}
@@ -85,18 +96,27 @@ func (s *storage) verifyMarkers(ctx context.Context, markerIDs []string) error {
 // videoCheck is Store.Stat or Store.ConfirmNotDeleted.
 type videoCheck func(ctx context.Context, videoID string) error
 
+// checkVideos returns the result of checkVideo for each of videoIDs.
+func checkVideos(ctx context.Context, videoIDs []string, checkVideo videoCheck) []error {
+	errs := make([]error, len(videoIDs))
+	var checks errgroup.Group
+	checks.SetLimit(storeConcurrency)
+	for videoIndex, videoID := range videoIDs {
+		checks.Go(func() error {
+			errs[videoIndex] = checkVideo(ctx, videoID)
+			return nil
+		})
+	}
+	_ = checks.Wait()
+	return errs
+}
+
 // checkMarkers returns nil if all of markerIDs pass checkVideo. For a deleted one, it returns ErrStaleDatabase
 // if the database still names it, and otherwise errRetiredMarker.
 func (s *storage) checkMarkers(ctx context.Context, markerIDs []string, checkVideo videoCheck) error {
-	errs := make([]error, len(markerIDs))
-	var checks sync.WaitGroup
-	for markerIndex, markerID := range markerIDs {
-		checks.Go(func() { errs[markerIndex] = checkVideo(ctx, markerID) })
-	}
-	checks.Wait()
 	var deletedIDs []string
 	var unreadableErr error
-	for markerIndex, err := range errs {
+	for markerIndex, err := range checkVideos(ctx, markerIDs, checkVideo) {
 		if errors.Is(err, client.ErrDeleted) {
 			deletedIDs = append(deletedIDs, markerIDs[markerIndex])
 		} else if err != nil {

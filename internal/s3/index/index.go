@@ -218,9 +218,7 @@ func (x *Index) startLoops(ctx context.Context) error {
 	if x.options.IsGateway {
 		x.startMaintenance(ctx)
 	}
-	if x.gatewayLock == nil {
-		x.goroutines.Go(func() { x.renewReadLeaseRepeatedly(ctx) })
-	}
+	x.goroutines.Go(func() { x.renewReadLeaseRepeatedly(ctx) })
 	return nil
 }
 

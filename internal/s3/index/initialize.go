@@ -3,8 +3,10 @@ package index
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -24,15 +26,24 @@ func Initialize(ctx context.Context, options Options) error {
 	if isElected, err := w.claimLease(ctx, lease{}); err != nil || !isElected {
 		return err
 	}
-	if err := w.takeOverIndex(ctx); err != nil {
+	// This takes over, and starts the journal with an empty batch.
+	if err := w.recoverPendingBatch(ctx); err != nil {
 		return err
 	}
-	// An empty batch starts the journal.
-	x.queue.pushBack(encodeValue(&submission{Request: Request{Barrier: &Barrier{}}}))
-	if err := w.commitNextBatch(ctx); err != nil {
+	return errors.Join(w.withdrawIfNotAlone(ctx), w.resignLease(ctx))
+}
+
+// withdrawIfNotAlone makes a new database outdated if a concurrent Initialize has started another journal. Each
+// looks only after it has started its own, so at most one remains. A rebuild then restores an empty index.
+func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
+	inventory, err := w.readInventory(ctx, nil)
+	isOther := func(video journal.Video) bool { return video.IndexID != w.state.IndexID }
+	if err != nil || inventory.foreignCount == 0 && !slices.ContainsFunc(inventory.videos, isOther) {
 		return err
 	}
-	return w.resignLease(ctx)
+	ownIDs := slices.Concat(w.state.listMarkerIDs(), slices.Concat(w.state.TiebreakerIDs...), []string{w.uploads.segment.ID})
+	_, err = w.deleteVideos(ctx, ownIDs)
+	return errors.Join(ErrJournalExists, err)
 }
 
 func (s *storage) initializeDatabase(ctx context.Context) error {
@@ -64,6 +75,6 @@ func (s *storage) initializeDatabase(ctx context.Context) error {
 		if err := replaceSchema(ctx, q, s.key); err != nil {
 			return err
 		}
-		return insertHead(ctx, q, headState{IndexID: generateID()})
+		return insertHead(ctx, q, headState{IndexID: generateID(), OwnerID: noOwnerID})
 	})
 }

@@ -4,31 +4,80 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"iter"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// journalInventory has the journal videos of a listing of the store.
+// journalInventory describes journal videos. It omits those that are deleted.
 type journalInventory struct {
 	videos []journal.Video
 	// foreignCount counts the videos of the journal's media type that names.key does not authenticate.
 	foreignCount int
-	// markerErr is the error of one of the markers that are unreadable, and therefore not in videos.
-	markerErr error
+	// unreadableErrors has the error of each video that is unreadable, and therefore not in videos.
+	unreadableErrors map[string]error
 }
 
-// readInventory lists the store, and reads the header of each journal video. It passes every video to visit.
-func (s *storage) readInventory(ctx context.Context, visit func(client.Video) error) (journalInventory, error) {
-	var inventory journalInventory
+// readInventory lists the store, and reads the header of each journal video. It passes each extent to
+// visitExtent, unless that is nil.
+func (s *storage) readInventory(ctx context.Context, visitExtent func(client.Video) error) (journalInventory, error) {
+	return s.describeJournalVideos(ctx, func(yield func(string, error) bool) {
+		for listed, err := range s.store.List(ctx) {
+			if err == nil && listed.ContentType == videoid.ContentTypeS3Extent && visitExtent != nil {
+				err = visitExtent(listed)
+			}
+			if (err != nil || listed.ContentType == videoid.ContentTypeS3Journal) && !yield(listed.ID, err) {
+				return
+			}
+		}
+	})
+}
+
+// readRegisteredJournal returns the head, and the videos of s3_journal from minSequence. It takes their
+// descriptions from known where it can.
+func (s *storage) readRegisteredJournal(
+	ctx context.Context, database verifiedDatabase, minSequence int64, known []journal.Video,
+) (current head, videos []journal.Video, err error) {
+	videoIDs := videoIDSet{}
+	err = database.runWithHead(ctx, func(q sqldb.Querier, h head) error {
+		current = h
+		return q.Query(ctx, "SELECT video_id FROM s3_journal WHERE sequence >= ?", []any{minSequence}, videoIDs.addRow)
+	})
+	if err != nil {
+		return head{}, nil, err
+	}
+	for _, video := range known {
+		if videoIDs[video.ID] {
+			videos = append(videos, video)
+			delete(videoIDs, video.ID)
+		}
+	}
+	inventory, err := s.describeJournalVideos(ctx, func(yield func(string, error) bool) {
+		for _, videoID := range slices.Sorted(maps.Keys(videoIDs)) {
+			if !yield(videoID, nil) {
+				return
+			}
+		}
+	})
+	return current, append(videos, inventory.videos...), err
+}
+
+func (s *storage) describeJournalVideos(ctx context.Context, videoIDs iter.Seq2[string, error]) (journalInventory, error) {
+	inventory := journalInventory{unreadableErrors: map[string]error{}}
 	var mutex sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
-	addJournalVideo := func(listed client.Video) error {
-		video, err := s.describeJournalVideo(ctx, listed)
+	addJournalVideo := func(videoID string) error {
+		video, err := s.describeJournalVideo(ctx, videoID)
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
@@ -37,25 +86,20 @@ func (s *storage) readInventory(ctx context.Context, visit func(client.Video) er
 		case errors.Is(err, journal.ErrForeign):
 			inventory.foreignCount++
 		case errors.Is(err, client.ErrDeleted):
-		case listed.SizeBytes == int64(journal.MarkerBytes) && errors.Is(err, client.ErrUnavailable):
-			inventory.markerErr = fmt.Errorf("%w: id=%s: %w", errUnreadableMarker, listed.ID, err)
+		case isUnreadable(err):
+			inventory.unreadableErrors[videoID] = err
 		default:
-			return fmt.Errorf("read journal video: id=%s: %w", listed.ID, err)
+			return err
 		}
 		return nil
 	}
 	reads.SetLimit(storeConcurrency + 1)
 	reads.Go(func() error {
-		for listed, err := range s.store.List(ctx) {
-			if err == nil {
-				err = visit(listed)
-			}
-			if err != nil {
+		for videoID, err := range videoIDs {
+			if err := errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}
-			if listed.ContentType == videoid.ContentTypeS3Journal {
-				reads.Go(func() error { return addJournalVideo(listed) })
-			}
+			reads.Go(func() error { return addJournalVideo(videoID) })
 		}
 		return nil
 	})
@@ -63,19 +107,88 @@ func (s *storage) readInventory(ctx context.Context, visit func(client.Video) er
 	return inventory, err
 }
 
-func (s *storage) describeJournalVideo(ctx context.Context, listed client.Video) (journal.Video, error) {
-	prefix, err := s.store.ReadPrefix(ctx, listed.ID, int64(journal.PrefixBytes))
-	if err != nil {
-		return journal.Video{}, err
+// isUnreadable reports whether the store has answered that it cannot deliver a video.
+func isUnreadable(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDeleted)
+}
+
+func (s *storage) describeJournalVideo(ctx context.Context, videoID string) (journal.Video, error) {
+	video := journal.Video{ID: videoID, SizeBytes: parseVideoID(videoID).GetSizeBytes()}
+	prefix, err := s.store.ReadPrefix(ctx, videoID, int64(journal.PrefixBytes))
+	if err == nil {
+		video.Header, err = s.key.DecodeHeader(prefix)
 	}
-	video := journal.Video{ID: listed.ID, SizeBytes: listed.SizeBytes}
-	video.Header, err = s.key.DecodeHeader(prefix)
-	if err != nil || video.Kind != journal.KindCheckpoint {
-		return video, err
+	if err != nil {
+		return video, fmt.Errorf("read journal video: id=%s: %w", videoID, err)
+	}
+	if video.Kind != journal.KindCheckpoint {
+		return video, nil
 	}
 	var record checkpointRecord
-	err = s.downloadPayload(ctx, listed.ID, &record)
+	err = s.downloadPayload(ctx, videoID, &record)
 	video.StartSequence = record.StartSequence
 	video.PageIDs = record.PageIDs
 	return video, err
+}
+
+func hasMarkerSize(videoID string) bool {
+	return parseVideoID(videoID).GetSizeBytes() == int64(journal.MarkerBytes)
+}
+
+// isCreatedAfter is false for every video if until is the zero value.
+func isCreatedAfter(videoID string, until time.Time) bool {
+	return !until.IsZero() && parseVideoID(videoID).GetCreatedAt().After(until)
+}
+
+// requireReadable fails for an unreadable video that may be a segment, unless it was created after until.
+func (inventory journalInventory) requireReadable(until time.Time) error {
+	for _, videoID := range slices.Sorted(maps.Keys(inventory.unreadableErrors)) {
+		if !hasMarkerSize(videoID) && !isCreatedAfter(videoID, until) {
+			return inventory.unreadableErrors[videoID]
+		}
+	}
+	return nil
+}
+
+// collectVideoIDs includes the unreadable videos.
+func (inventory journalInventory) collectVideoIDs() videoIDSet {
+	videoIDs := videoIDSet{}
+	for _, video := range inventory.videos {
+		videoIDs[video.ID] = true
+	}
+	for videoID := range inventory.unreadableErrors {
+		videoIDs[videoID] = true
+	}
+	return videoIDs
+}
+
+// extentListing has a hash of the ID of each extent of a listing.
+type extentListing struct {
+	seed     maphash.Seed
+	hashes   []uint64
+	isSorted bool
+}
+
+func newExtentListing() *extentListing { return &extentListing{seed: maphash.MakeSeed()} }
+
+func (l *extentListing) addExtent(extent client.Video) error {
+	l.hashes = append(l.hashes, maphash.String(l.seed, extent.ID))
+	l.isSorted = false
+	return nil
+}
+
+// hasExtent asks the store for a video that is not listed, because it may be newer than the listing.
+func (s *storage) hasExtent(ctx context.Context, l *extentListing, videoID string) (bool, error) {
+	if !l.isSorted {
+		slices.Sort(l.hashes)
+		l.isSorted = true
+	}
+	if _, isListed := slices.BinarySearch(l.hashes, maphash.String(l.seed, videoID)); isListed {
+		return true, nil
+	}
+	_, err := s.store.ReadPrefix(ctx, videoID, 1)
+	if isUnreadable(err) {
+		return false, nil
+	}
+	return err == nil, err
 }

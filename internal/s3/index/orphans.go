@@ -7,10 +7,18 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
 // An orphan is an extent or a journal video that no table names: the result of a crash, of a lost
 // request, or of an upload whose response was lost.
+
+const (
+	// maxReleasedOrphanCount limits the orphans of one request.
+	maxReleasedOrphanCount = 10_000
+
+	errOrphanInUse Refusal = "the database uses a video that fsck took for an orphan"
+)
 
 // commitOrphanCutoff makes the absence of a row final for every extent before c.orphanCutoff.
 func (c *consistencyCheck) commitOrphanCutoff(ctx context.Context) error {
@@ -20,16 +28,27 @@ func (c *consistencyCheck) commitOrphanCutoff(ctx context.Context) error {
 
 // mayBeOrphan reports whether a journal video that has no row will never get one.
 func (c *consistencyCheck) mayBeOrphan(video journal.Video) bool {
-	if video.UnixMillis >= c.orphanCutoff.UnixMilli() {
+	switch {
+	// The database may have lost the commit of a checkpoint whose older journal is already deleted.
+	case video.UnixMillis >= c.orphanCutoff.UnixMilli() || c.neededIDs[video.ID]:
 		return false
-	}
-	if video.Kind == journal.KindPage || video.Kind == journal.KindCheckpoint {
-		// The database may have lost the commit of a checkpoint whose older journal is already deleted.
-		isNeeded := video.ID == c.checkpoint.ID || slices.Contains(c.checkpoint.PageIDs, video.ID)
+	case video.Kind == journal.KindPage || video.Kind == journal.KindCheckpoint:
 		// No fence precedes the registration of these, so a shorter CheckOptions.OrphanAge does not apply.
-		return !isNeeded && time.Since(time.UnixMilli(video.UnixMillis)) > DefaultOrphanAge
+		return time.Since(time.UnixMilli(video.UnixMillis)) > DefaultOrphanAge
+	default:
+		// A discarded branch can have higher sequences than the database.
+		isPast := video.Sequence <= c.start.Applied.Sequence || video.Epoch < c.start.Lineage.Term
+		return isPast && !c.start.hasMarker(video.ID) && !c.start.hasTiebreaker(video.ID)
 	}
-	return video.Sequence <= c.start.Applied.Sequence && !c.start.hasMarker(video.ID)
+}
+
+func (c *consistencyCheck) findJournalOrphans(ctx context.Context) error {
+	for _, video := range c.inventory.videos {
+		if c.mayBeOrphan(video) {
+			c.orphanCandidates = append(c.orphanCandidates, video.ID)
+		}
+	}
+	return c.resolveOrphanCandidates(ctx)
 }
 
 func (c *consistencyCheck) addOrphanCandidate(ctx context.Context, videoID string) error {
@@ -61,15 +80,57 @@ func (c *consistencyCheck) resolveOrphanCandidates(ctx context.Context) error {
 	return nil
 }
 
+// deleteOrphans deletes only what the writer has released in a batch, because any other view may be outdated.
 func (c *consistencyCheck) deleteOrphans(ctx context.Context) error {
-	current, err := readSameHead(ctx, c.database, c.start)
-	if err != nil || len(c.report.Problems) > 0 {
-		return err
+	if len(c.report.Problems)+len(c.report.MissingExtents) > 0 {
+		return nil
 	}
-	if until := time.UnixMilli(current.collectionPausedUntilMillis); until.After(time.Now()) {
-		return fmt.Errorf("delete orphans: collection is paused: until=%s", until.UTC().Format(time.RFC3339))
+	for orphanIDs := range slices.Chunk(c.orphanIDs, maxReleasedOrphanCount) {
+		release := &Barrier{OrphanCutoffMillis: c.orphanCutoff.UnixMilli(), OrphanIDs: orphanIDs}
+		if _, err := c.Submit(ctx, Request{Barrier: release}); err != nil {
+			return fmt.Errorf("release orphans: %w", err)
+		}
+		current, err := readHead(ctx, c.database)
+		if err != nil {
+			return err
+		}
+		if until := current.getPauseEnd(); until.After(time.Now()) {
+			return fmt.Errorf("delete orphans: collection is paused: until=%s", until.UTC().Format(time.RFC3339))
+		}
+		undeletedIDs, err := c.deleteVideos(ctx, orphanIDs)
+		c.report.DeletedOrphanCount += len(orphanIDs) - len(undeletedIDs)
+		if err != nil {
+			return err
+		}
 	}
-	undeletedIDs, err := c.deleteVideos(ctx, c.orphanIDs)
-	c.report.DeletedOrphanCount = len(c.orphanIDs) - len(undeletedIDs)
-	return err
+	return nil
+}
+
+// findUsedOrphans returns those of the OrphanIDs of submissions that the database needs in state.
+func findUsedOrphans(ctx context.Context, q sqldb.Querier, state headState, submissions []submission) (videoIDSet, error) {
+	var orphanIDs []string
+	for _, submitted := range submissions {
+		if barrier := submitted.Request.Barrier; barrier != nil {
+			orphanIDs = append(orphanIDs, barrier.OrphanIDs...)
+		}
+	}
+	usedIDs, err := queryVideoIDs(ctx, q, "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s", orphanIDs)
+	if err != nil {
+		return nil, err
+	}
+	journalIDs, err := queryVideoIDs(ctx, q, "SELECT video_id FROM s3_journal WHERE video_id %s", orphanIDs)
+	for _, videoID := range orphanIDs {
+		usedIDs[videoID] = usedIDs[videoID] || journalIDs[videoID] || state.hasMarker(videoID) || state.hasTiebreaker(videoID)
+	}
+	return usedIDs, err
+}
+
+// releaseOrphans hands the orphans of barrier to collection. beginBatch has raised the cutoff, so no request of this
+// or a later batch can reference one.
+func (e *evaluation) releaseOrphans(barrier *Barrier) error {
+	if slices.ContainsFunc(barrier.OrphanIDs, func(videoID string) bool { return e.snapshot.usedOrphanIDs[videoID] }) {
+		return errOrphanInUse
+	}
+	e.newVideoIDs = append(e.newVideoIDs, barrier.OrphanIDs...)
+	return nil
 }

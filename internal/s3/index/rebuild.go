@@ -1,23 +1,21 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-const (
-	// A rebuild downloads journal videos up to either limit, and applies them in one transaction.
-	replayGroupBytes      = 4 << 20
-	replayGroupVideoCount = 1024
+var (
+	errConcurrentWriter = errors.New("a gateway or a command has written to the index during the rebuild: stop it, and rebuild again")
+	errMissingExtent    = errors.New("the cluster lacks the bytes of a restored row")
 )
 
 // RebuildOptions are the optional parameters of Rebuild.
@@ -26,9 +24,13 @@ type RebuildOptions struct {
 	ShouldReplace bool
 	// SkipsUnreadableMarkers allows a rebuild although the store has lost a marker. No name depends on one.
 	SkipsUnreadableMarkers bool
+	// AllowsMissingExtents allows a rebuild although the store lacks the bytes of some rows.
+	AllowsMissingExtents bool
 	// Until, if set, discards the batches after that time. The journal in an export needs it, because it
 	// has only some of the segments that were written during the export.
 	Until time.Time
+	// KeptBranch, if set, names the branch to restore, and discards the others.
+	KeptBranch string
 }
 
 // RebuildReport describes a rebuilt index.
@@ -39,11 +41,14 @@ type RebuildReport struct {
 	SegmentCount int
 	ObjectCount  int64
 	// ForeignCount counts the journal videos that names.key does not authenticate.
-	ForeignCount int
+	ForeignCount       int
+	MissingExtentCount int
+	// IsOutdated is set if another database has written during the rebuild. No gateway accepts this one.
+	IsOutdated bool
 }
 
-// Rebuild fills an empty or stale database from the journal. It only reads the store. The first batch of
-// the new database deletes the markers of every other copy, and the first batch of another copy one of its own.
+// Rebuild fills an empty or stale database from the journal, in one transaction. It deletes nothing from the store.
+// The first writer of the new database fences every other copy, and a batch of another copy fences the new one.
 func Rebuild(ctx context.Context, options Options, rebuildOptions RebuildOptions) (RebuildReport, error) {
 	opened, err := openStorage(options, sqldb.OpenOrCreate)
 	if err != nil {
@@ -53,127 +58,119 @@ func Rebuild(ctx context.Context, options Options, rebuildOptions RebuildOptions
 	return opened.rebuildDatabase(ctx, rebuildOptions)
 }
 
-func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (RebuildReport, error) {
-	if !options.ShouldReplace {
-		if err := s.requireReplaceable(ctx); err != nil {
+func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (report RebuildReport, err error) {
+	previous, previousErr := readVerifiedHead(ctx, s.database, s.key)
+	isEmpty := errors.Is(previousErr, ErrNotInitialized)
+	if !options.ShouldReplace && !isEmpty {
+		if err := cmp.Or(previousErr, s.requireStale(ctx, previous)); err != nil {
 			return RebuildReport{}, err
 		}
 	}
-	inventory, err := s.readInventory(ctx, func(client.Video) error { return nil })
+	plan, err := s.planRebuild(ctx, options)
 	if err != nil {
 		return RebuildReport{}, err
 	}
-	if inventory.markerErr != nil && !options.SkipsUnreadableMarkers {
-		return RebuildReport{}, fmt.Errorf("%w: if the cluster has lost it, pass --skip-unreadable-markers", inventory.markerErr)
+	// A rehearsal beside the gateways may fill an empty database.
+	if plan.isOutdated && !isEmpty {
+		return RebuildReport{}, errConcurrentWriter
 	}
-	if len(inventory.videos) == 0 && inventory.foreignCount > 0 {
-		return RebuildReport{}, ErrWrongKey
-	}
-	replay, err := journal.PlanReplay(selectVideosUntil(inventory.videos, options.Until))
-	if err != nil {
-		return RebuildReport{}, err
-	}
-	err = s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
-		return replaceSchema(ctx, q, s.key)
+	err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) (err error) {
+		if previousErr == nil || isEmpty {
+			err = s.requireUnchanged(ctx, q, previous)
+		}
+		if err == nil {
+			report, err = plan.replaceTables(ctx, q)
+		}
+		return err
 	})
-	if err != nil {
-		return RebuildReport{}, err
-	}
-	lastChanges, err := s.replayVideos(ctx, replay)
-	if err != nil {
-		return RebuildReport{}, err
-	}
-	state := buildRebuiltState(inventory.videos, replay)
-	report := RebuildReport{
-		Sequence:     state.Applied.Sequence,
-		LastBatchAt:  time.UnixMilli(state.Applied.UnixMillis).UTC(),
-		PageCount:    len(replay.Checkpoint.PageIDs),
-		SegmentCount: len(replay.Segments),
-		ForeignCount: inventory.foreignCount,
-	}
-	const countObjects = "SELECT coalesce(sum(object_count), 0) FROM s3_usage"
-	if _, err := sqldb.QueryRow(ctx, s.database, countObjects, nil, &report.ObjectCount); err != nil {
-		return RebuildReport{}, err
-	}
-	pending := batch{Changes: lastChanges, Outcome: outcome{Position: state.Pending}}
-	return report, s.finishRebuild(ctx, inventory.videos, state, pending)
+	return report, err
 }
 
-func (s *storage) requireReplaceable(ctx context.Context) error {
-	current, err := readVerifiedHead(ctx, s.database, s.key)
-	if err == nil && !current.isStale {
-		err = s.verifyMarkers(ctx, current.listMarkerIDs())
-		if err == nil {
-			return fmt.Errorf("%w, which is not stale: stop its gateways and pass --replace", ErrInitialized)
-		}
-	}
-	if errors.Is(err, ErrNotInitialized) || errors.Is(err, ErrStaleDatabase) {
+func (s *storage) requireStale(ctx context.Context, current head) error {
+	if current.isStale {
 		return nil
 	}
-	return err
+	switch err := s.verifyMarkers(ctx, current.listMarkerIDs()); {
+	case err == nil:
+		return fmt.Errorf("%w, which is not stale: stop its gateways and pass --replace", ErrInitialized)
+	case errors.Is(err, ErrStaleDatabase):
+		return nil
+	default:
+		return err
+	}
 }
 
-func selectVideosUntil(videos []journal.Video, until time.Time) []journal.Video {
-	if until.IsZero() {
-		return videos
+// requireUnchanged fails if a batch, another rebuild or a failover has changed the database since previous,
+// which is the zero value if it had no index.
+func (s *storage) requireUnchanged(ctx context.Context, q sqldb.Querier, previous head) error {
+	current, err := readVerifiedHead(ctx, q, s.key)
+	if err != nil && !errors.Is(err, ErrNotInitialized) {
+		return err
 	}
-	isLater := func(video journal.Video) bool { return video.UnixMillis > until.UnixMilli() }
-	return slices.DeleteFunc(slices.Clone(videos), isLater)
+	if current.getVersion() != previous.getVersion() || current.Pending != previous.Pending {
+		return errConcurrentWriter
+	}
+	return nil
 }
 
-// buildRebuiltState returns the head of a rebuilt database.
-//
-// The last batch is both applied and pending. Its segment may come from an upload that was never
-// acknowledged, so the first writer uploads it again before a later batch depends on it.
-func buildRebuiltState(videos []journal.Video, replay journal.Replay) headState {
-	last := replay.Segments[len(replay.Segments)-1]
-	state := headState{IndexID: last.IndexID, Applied: getPosition(last.Header), Pending: getPosition(last.Header)}
-	state.OrphanCutoffMillis = last.UnixMillis // The journal lacks the cutoff, which precedes its batch.
-	for _, video := range videos {
-		state.Epoch = max(state.Epoch, video.Epoch+1)
-		// An older marker is in no current copy of the database, and its deletion may still take effect.
-		switch oldestSequence := last.Sequence - (markerCount - 1); {
-		case video.Kind != journal.KindMarker:
-		case video.Sequence == oldestSequence:
-			state.MarkerIDs = append(state.MarkerIDs, video.ID)
-		case video.Sequence > oldestSequence:
-			state.SpareMarkerIDs = append(state.SpareMarkerIDs, video.ID)
-		}
+func (p *rebuildPlan) replaceTables(ctx context.Context, q sqldb.Querier) (RebuildReport, error) {
+	report := RebuildReport{
+		Sequence:     p.state.Applied.Sequence,
+		LastBatchAt:  time.UnixMilli(p.state.Applied.UnixMillis).UTC(),
+		PageCount:    len(p.replay.Checkpoint.PageIDs),
+		SegmentCount: len(p.replay.Segments),
+		ForeignCount: p.inventory.foreignCount,
+		IsOutdated:   p.isOutdated,
 	}
-	return state
+	if err := replaceSchema(ctx, q, p.key); err != nil {
+		return report, err
+	}
+	if err := insertHead(ctx, q, p.state); err != nil {
+		return report, err
+	}
+	if _, err := q.Execute(ctx, "UPDATE s3_head SET is_stale = ?", p.isOutdated); err != nil {
+		return report, err
+	}
+	lastChanges, err := p.replayVideos(ctx, q)
+	if err != nil {
+		return report, err
+	}
+	if err := insertPendingBatch(ctx, q, batch{Changes: lastChanges, Outcome: outcome{Position: p.state.Pending}}); err != nil {
+		return report, err
+	}
+	if err := p.registerJournal(ctx, q); err != nil {
+		return report, err
+	}
+	report.MissingExtentCount, err = p.countMissingExtents(ctx, q)
+	if err != nil {
+		return report, err
+	}
+	_, err = sqldb.QueryRow(ctx, q, "SELECT coalesce(sum(object_count), 0) FROM s3_usage", nil, &report.ObjectCount)
+	return report, err
 }
 
-// replayVideos applies the pages and segments of replay, and returns the changes of the last segment.
-func (s *storage) replayVideos(ctx context.Context, replay journal.Replay) (lastChanges changeSet, err error) {
-	videoIDs := slices.Clone(replay.Checkpoint.PageIDs)
-	for _, segment := range replay.Segments {
-		videoIDs = append(videoIDs, segment.ID)
-	}
-	for remainingPageCount := len(replay.Checkpoint.PageIDs); len(videoIDs) > 0; {
-		group, err := s.downloadGroup(ctx, videoIDs)
-		if err != nil {
-			return changeSet{}, err
-		}
-		videoIDs = videoIDs[len(group):]
-		lastChanges = group[len(group)-1]
-		err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) error {
-			for videoIndex, changes := range group {
-				previousRows := map[string]row{}
-				if videoIndex < remainingPageCount {
-					previousRows = listAbsentRows(changes)
-				}
-				if err := applyChanges(ctx, q, changes, previousRows); err != nil {
-					return err
-				}
+// replayVideos applies the pages and segments of the replay, and returns the changes of the last segment.
+func (p *rebuildPlan) replayVideos(ctx context.Context, q sqldb.Querier) (lastChanges changeSet, err error) {
+	err = p.downloadChanges(ctx, p.replay.Checkpoint.PageIDs, func(pages []changeSet) error {
+		for _, page := range pages {
+			if err := applyChanges(ctx, q, page, listAbsentRows(page)); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return changeSet{}, err
 		}
-		remainingPageCount -= len(group)
+		return nil
+	})
+	if err != nil {
+		return changeSet{}, err
 	}
-	return lastChanges, nil
+	err = p.downloadChanges(ctx, p.replay.ListSegmentIDs(), func(segments []changeSet) error {
+		lastChanges = segments[len(segments)-1]
+		merged, err := mergeChanges(segments)
+		if err != nil {
+			return err
+		}
+		return applyChanges(ctx, q, merged, map[string]row{})
+	})
+	return lastChanges, err
 }
 
 // listAbsentRows returns the previous state of a page's rows. Pages are disjoint, and are applied to empty tables.
@@ -185,32 +182,71 @@ func listAbsentRows(page changeSet) map[string]row {
 	return rows
 }
 
-// downloadGroup returns the payloads of a prefix of videoIDs.
-func (s *storage) downloadGroup(ctx context.Context, videoIDs []string) ([]changeSet, error) {
-	videoCount := 0
-	for sizeBytes := int64(0); videoCount < min(len(videoIDs), replayGroupVideoCount) && sizeBytes < replayGroupBytes; {
-		sizeBytes += parseVideoID(videoIDs[videoCount]).GetSizeBytes()
-		videoCount++
+// mergeChanges returns the combined effect of segments. PostgreSQL keeps each version of a row until its transaction
+// ends, so updating a bucket's usage once for each segment would take quadratic time.
+func mergeChanges(segments []changeSet) (merged changeSet, err error) {
+	rows := map[string]row{}
+	for _, changes := range segments {
+		merged.UnusedVideoIDs = append(merged.UnusedVideoIDs, changes.UnusedVideoIDs...)
+		for _, changedRow := range changes.Rows {
+			replacedExtents, err := decodeExtents(rows[changedRow.Key])
+			if err != nil {
+				return changeSet{}, err
+			}
+			merged.UnusedVideoIDs = append(merged.UnusedVideoIDs, listVideoIDs(replacedExtents)...)
+			rows[changedRow.Key] = changedRow
+		}
 	}
-	group := make([]changeSet, videoCount)
-	downloads, ctx := errgroup.WithContext(ctx)
-	downloads.SetLimit(storeConcurrency)
-	for videoIndex := range group {
-		downloads.Go(func() error { return s.downloadPayload(ctx, videoIDs[videoIndex], &group[videoIndex]) })
+	for _, rowKey := range slices.Sorted(maps.Keys(rows)) {
+		merged.Rows = append(merged.Rows, rows[rowKey])
 	}
-	return group, downloads.Wait()
+	return merged, nil
 }
 
-// finishRebuild inserts the head last, so that no gateway accepts the tables of an interrupted rebuild.
-func (s *storage) finishRebuild(ctx context.Context, videos []journal.Video, state headState, pending batch) error {
-	isMarker := func(video journal.Video) bool { return video.Kind == journal.KindMarker }
-	if err := registerJournalVideos(ctx, s.database, slices.DeleteFunc(videos, isMarker)...); err != nil {
+// registerJournal registers the videos of the replay, and hands those before its checkpoint to collection. The
+// others, such as discarded segments, remain as orphans.
+func (p *rebuildPlan) registerJournal(ctx context.Context, q sqldb.Querier) error {
+	neededIDs := p.replay.CollectVideoIDs()
+	var neededVideos []journal.Video
+	var released changeSet
+	for _, video := range p.inventory.videos {
+		if neededIDs[video.ID] {
+			neededVideos = append(neededVideos, video)
+		} else if !video.Kind.IsMarker() && video.Sequence < p.replay.Checkpoint.StartSequence {
+			released.UnusedVideoIDs = append(released.UnusedVideoIDs, video.ID)
+		}
+	}
+	if err := registerJournalVideos(ctx, q, neededVideos...); err != nil {
 		return err
 	}
-	return s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
-		if err := insertPendingBatch(ctx, q, pending); err != nil {
-			return err
+	return applyChanges(ctx, q, released, map[string]row{})
+}
+
+// countMissingExtents fails at the first extent that the store lacks, unless the options allow it.
+func (p *rebuildPlan) countMissingExtents(ctx context.Context, q sqldb.Querier) (missingCount int, err error) {
+	err = scanRange(ctx, q, scanRowsStatement, allRows, func(rows []row) error {
+		for _, scannedRow := range rows {
+			extents, err := decodeExtents(scannedRow)
+			if err != nil {
+				return err
+			}
+			for _, videoID := range listVideoIDs(extents) {
+				isStored, err := p.hasExtent(ctx, p.extents, videoID)
+				if err != nil {
+					return err
+				}
+				if isStored {
+					continue
+				}
+				if extent := describeExtent(scannedRow.Key, videoID); !p.options.AllowsMissingExtents {
+					return fmt.Errorf("%w: key=%q uploadID=%q videoID=%s: choose another --until, such as the s3_time of an export, "+
+						"or pass --allow-missing-extents",
+						errMissingExtent, extent.Key, extent.UploadID, videoID)
+				}
+				missingCount++
+			}
 		}
-		return insertHead(ctx, q, state)
+		return nil
 	})
+	return missingCount, err
 }

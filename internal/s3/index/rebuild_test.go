@@ -15,7 +15,7 @@ import (
 )
 
 // minJournalVideoCount counts a checkpoint's record and page, the segment at its start and the markers.
-const minJournalVideoCount = 3 + markerCount
+const minJournalVideoCount = 3 + markerCount + 1 + tiebreakerCount
 
 // requireEqualRebuild checks that a rebuild reproduces the rows, the usage and the reference counts.
 func (f *fixture) requireEqualRebuild() RebuildReport {
@@ -48,7 +48,7 @@ func readCounters(t testing.TB, database sqldb.Database) counterDeltas {
 }
 
 func (f *fixture) deleteSegment(sequence int64) {
-	inventory, err := f.readInventory(f.t.Context(), func(client.Video) error { return nil })
+	inventory, err := f.readInventory(f.t.Context(), nil)
 	requireSuccess(f.t, err)
 	for _, video := range inventory.videos {
 		if video.Kind == journal.KindSegment && video.Sequence == sequence {
@@ -129,12 +129,10 @@ func testCheckpoint(t testing.TB, f *fixture) {
 	f.putObject("d", "d")
 
 	// These batches follow the scan, and precede the record.
-	f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
-		f.videos.setUploadHook(nil)
+	f.videos.pageHook.Store(new(func() {
 		f.submitRequest(buildDelete("a"), nil)
 		f.putObject("e", "e")
-		return upload()
-	})
+	}))
 	requireSuccess(t, f.WriteCheckpoint(t.Context()))
 	f.collectAllGarbage(4)
 	requireEqual(t, "journalVideoCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Journal), minJournalVideoCount+2)
@@ -173,12 +171,15 @@ func testRebuildFencesOriginal(_ testing.TB, f *fixture) {
 	rebuilt.requireEqualRebuild()
 }
 
-func testOriginalFencesRebuild(_ testing.TB, f *fixture) {
+func testOriginalFencesRebuild(t testing.TB, f *fixture) {
 	options, _ := f.rebuildCopy()
+	options.IsGateway = false // A gateway would take over.
 	rebuilt := f.openProcess(options)
-	time.Sleep(time.Second) // Lets the gateway of the copy become its writer.
 	f.putObject("key", "text")
+	rebuilt.requireOutdated("key")
 	rebuilt.requireFenced()
+	_, err := Open(t.Context(), buildOptions(options.Database, f.videos))
+	requireError(t, err, ErrStaleDatabase)
 	f.putObject("other", "text")
 	f.requireEqualRebuild()
 }
@@ -205,6 +206,7 @@ func testRebuildFencesPausedWriter(t testing.TB, f *fixture) {
 	f = f.openProcess(buildOptions(f.options.Database, store))
 	f.putObject("key", "first")
 	options, _ := f.rebuildCopy()
+	options.IsGateway = false // A gateway would take over before the pause.
 	rebuilt := f.openProcess(options)
 	store.pauses <- func() { rebuilt.putObjects([]string{"key"}) }
 	f.requireFenced()

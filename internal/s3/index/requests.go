@@ -138,6 +138,10 @@ type ExpireUpload struct {
 // each extent that was uploaded before OrphanCutoffMillis. Only the index submits it.
 type Barrier struct {
 	OrphanCutoffMillis int64
+	// OrphanIDs are handed to collection, unless the database uses one of them.
+	OrphanIDs []string
+	// CollectionPausedUntilMillis, if set, replaces the end of the pause.
+	CollectionPausedUntilMillis *int64
 }
 
 // CreateBucket fails with ErrBucketExists if the name is in use.

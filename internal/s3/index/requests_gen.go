@@ -218,12 +218,25 @@ func (z *Authorization) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Barrier) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Barrier) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 3
 	// string "OrphanCutoffMillis"
-	o = append(o, 0x81, 0xb2, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x43, 0x75, 0x74, 0x6f, 0x66, 0x66, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+	o = append(o, 0x83, 0xb2, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x43, 0x75, 0x74, 0x6f, 0x66, 0x66, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
 	o = msgp.AppendInt64(o, z.OrphanCutoffMillis)
+	// string "OrphanIDs"
+	o = append(o, 0xa9, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OrphanIDs)))
+	for za0001 := range z.OrphanIDs {
+		o = msgp.AppendString(o, z.OrphanIDs[za0001])
+	}
+	// string "CollectionPausedUntilMillis"
+	o = append(o, 0xbb, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+	if z.CollectionPausedUntilMillis == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.CollectionPausedUntilMillis)
+	}
 	return
 }
 
@@ -251,6 +264,42 @@ func (z *Barrier) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OrphanCutoffMillis")
 				return
 			}
+		case "OrphanIDs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OrphanIDs")
+				return
+			}
+			if cap(z.OrphanIDs) >= int(zb0002) {
+				z.OrphanIDs = (z.OrphanIDs)[:zb0002]
+			} else {
+				z.OrphanIDs = make([]string, zb0002)
+			}
+			for za0001 := range z.OrphanIDs {
+				z.OrphanIDs[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OrphanIDs", za0001)
+					return
+				}
+			}
+		case "CollectionPausedUntilMillis":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CollectionPausedUntilMillis = nil
+			} else {
+				if z.CollectionPausedUntilMillis == nil {
+					z.CollectionPausedUntilMillis = new(int64)
+				}
+				*z.CollectionPausedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CollectionPausedUntilMillis")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,8 +313,17 @@ func (z *Barrier) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Barrier) Msgsize() (s int) {
-	s = 1 + 19 + msgp.Int64Size
+func (z *Barrier) Msgsize() (s int) {
+	s = 1 + 19 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.OrphanIDs {
+		s += msgp.StringPrefixSize + len(z.OrphanIDs[za0001])
+	}
+	s += 28
+	if z.CollectionPausedUntilMillis == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
 	return
 }
 
@@ -1818,10 +1876,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Barrier == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
-				// string "OrphanCutoffMillis"
-				o = append(o, 0x81, 0xb2, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x43, 0x75, 0x74, 0x6f, 0x66, 0x66, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
-				o = msgp.AppendInt64(o, z.Barrier.OrphanCutoffMillis)
+				o, err = z.Barrier.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Barrier")
+					return
+				}
 			}
 		}
 	}
@@ -2271,33 +2330,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Barrier == nil {
 					z.Barrier = new(Barrier)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Barrier.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Barrier")
 					return
-				}
-				for zb0010 > 0 {
-					zb0010--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Barrier")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "OrphanCutoffMillis":
-						z.Barrier.OrphanCutoffMillis, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Barrier", "OrphanCutoffMillis")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Barrier")
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -2393,7 +2429,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Barrier == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 19 + msgp.Int64Size
+		s += z.Barrier.Msgsize()
 	}
 	return
 }

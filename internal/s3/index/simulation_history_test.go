@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -75,12 +74,19 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 
 // checkDurability checks that the acknowledged uploads alone suffice to rebuild applied.
 func (s *simulation) checkDurability(applied position) {
-	inventory, err := s.readInventory(context.Background(), func(client.Video) error { return nil })
+	inventory, err := s.readInventory(context.Background(), nil)
 	requireSuccess(s.t, err)
-	replay, err := journal.PlanReplay(slices.DeleteFunc(inventory.videos, func(video journal.Video) bool {
+	videos := slices.DeleteFunc(inventory.videos, func(video journal.Video) bool {
 		_, isUnacknowledged := s.unacknowledgedVideoIDs.Load(video.ID)
 		return isUnacknowledged
-	}))
+	})
+	ends, err := s.readBranchEnds(context.Background(), videos, time.Time{})
+	requireSuccess(s.t, err)
+	var replay journal.Replay
+	candidates, err := journal.SelectBranches(ends.branches, "")
+	if err == nil {
+		replay, err = journal.PlanReplay(videos, candidates[0].Header)
+	}
 	if !slices.ContainsFunc(replay.Segments, func(video journal.Video) bool { return video.BatchID == applied.BatchID }) {
 		s.reportViolation("a rebuild would lose a visible batch: sequence=%d error=%v", applied.Sequence, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -15,8 +16,13 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// storeConcurrency limits the parallel store reads of a rebuild or a check.
-const storeConcurrency = 64
+const (
+	// storeConcurrency limits the parallel store reads of a rebuild or a check.
+	storeConcurrency = 64
+	// Journal videos are downloaded in groups of up to either limit.
+	downloadGroupBytes      = 4 << 20
+	downloadGroupVideoCount = 1024
+)
 
 // Store is a Coralreel cluster. Its errors match those of package client.
 type Store interface {
@@ -41,8 +47,12 @@ type ClientStore struct {
 func (s ClientStore) UploadJournalVideo(ctx context.Context, video []byte) (string, error) {
 	delay := hedgeDelay + time.Duration(len(video))*time.Second/minUploadBytesPerSecond
 	upload := func(ctx context.Context) (string, error) { return s.uploadOnce(ctx, video) }
-	// fsck finds a duplicate whose deletion fails.
-	return runHedged(ctx, delay, upload, func(ctx context.Context, videoID string) { _ = s.Client.Delete(ctx, videoID) })
+	// fsck finds the other duplicates. An export cannot tell their deletion from that of a segment that it needs.
+	return runHedged(ctx, delay, upload, func(ctx context.Context, videoID string) {
+		if hasMarkerSize(videoID) {
+			_ = s.Client.Delete(ctx, videoID)
+		}
+	})
 }
 
 // Delete implements Store.
@@ -104,16 +114,48 @@ func (s *storage) uploadJournalVideo(ctx context.Context, header journal.Header,
 	return journal.Video{Header: header, ID: videoID, SizeBytes: int64(len(encoded))}, nil
 }
 
-func (s *storage) downloadPayload(ctx context.Context, videoID string, payload msgp.Unmarshaler) error {
+func (s *storage) downloadEncodedPayload(ctx context.Context, videoID string) (encoded []byte, err error) {
 	video, err := s.store.ReadPrefix(ctx, videoID, -1)
-	if err != nil {
-		return err
+	if err == nil {
+		_, encoded, err = s.key.Decode(video)
 	}
-	_, encoded, err := s.key.Decode(video)
+	if err != nil {
+		return nil, fmt.Errorf("read journal video: id=%s: %w", videoID, err)
+	}
+	return encoded, nil
+}
+
+func (s *storage) downloadPayload(ctx context.Context, videoID string, payload msgp.Unmarshaler) error {
+	encoded, err := s.downloadEncodedPayload(ctx, videoID)
 	if err != nil {
 		return err
 	}
 	return decodeValue(encoded, payload)
+}
+
+// downloadChanges passes the payloads of pages or segments to visit, in their order and a group at a time.
+func (s *storage) downloadChanges(ctx context.Context, videoIDs []string, visit func([]changeSet) error) error {
+	for len(videoIDs) > 0 {
+		videoCount := 0
+		for sizeBytes := int64(0); videoCount < min(len(videoIDs), downloadGroupVideoCount) && sizeBytes < downloadGroupBytes; {
+			sizeBytes += parseVideoID(videoIDs[videoCount]).GetSizeBytes()
+			videoCount++
+		}
+		group := make([]changeSet, videoCount)
+		downloads, downloadContext := errgroup.WithContext(ctx)
+		downloads.SetLimit(storeConcurrency)
+		for videoIndex := range group {
+			downloads.Go(func() error { return s.downloadPayload(downloadContext, videoIDs[videoIndex], &group[videoIndex]) })
+		}
+		if err := downloads.Wait(); err != nil {
+			return err
+		}
+		if err := visit(group); err != nil {
+			return err
+		}
+		videoIDs = videoIDs[videoCount:]
+	}
+	return nil
 }
 
 // registerJournalVideos inserts videos into s3_journal. A checkpoint that starts after a video's sequence

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,38 +15,52 @@ import (
 // takeoverDelay outlasts a read lease and the validity of its last poll, with the margin of invalidationDelay.
 const takeoverDelay = readLeaseDuration*11/10 + invalidationDelay
 
-// takeOverIndex precedes the first batch on a server. It fences every other copy of the database, without
-// reaching it:
+// markerUploadAttemptCount keeps one failure among a takeover's many uploads from repeating all of them.
+const markerUploadAttemptCount = 3
+
+// takeOverIndex precedes the first batch on a server, and in a copied or rebuilt database. It fences every other
+// copy of the database, without reaching it. Each contender first deletes markers that the others confirm, and
+// then confirms those that the others delete, so at most one succeeds:
 //
-//  1. It deletes the spare markers, and then confirms the oldest. A batch does the opposite. So of a takeover and
-//     a concurrent batch of the former server, at least one finds a deleted marker, and fails.
-//  2. It deletes the oldest marker, which fences a server whose own takeover was interrupted in step 1.
+//  1. It deletes the owner marker, and then confirms the marker that the next batch would delete. A batch does
+//     the opposite. It also deletes a random half of the tiebreakers, and then confirms the other half, of which
+//     a concurrent takeover deletes at least one.
+//  2. It deletes the markers that it has confirmed, which fences a server whose own takeover was interrupted.
 //  3. It waits until the read leases of the other servers have ended.
 //
-// The next writer repeats an interrupted takeover from its start.
+// The next writer completes the deletions of an interrupted takeover, and then repeats it from its start with the
+// new tiebreakers. So two copies of the interrupted state do not share its random choice.
 func (w *writer) takeOverIndex(ctx context.Context) error {
-	// An outdated copy must not delete the markers of the current database.
-	if err := w.confirmMarkers(ctx); err != nil {
-		return err
+	if len(w.state.ReplacedMarkerIDs) > 0 {
+		if err := w.commitReplacement(ctx, w.state); err != nil {
+			return err
+		}
 	}
-	if _, err := w.deleteVideos(ctx, w.state.ReplacedMarkerIDs); err != nil {
-		return err
+	newMarkerCount := markerCount
+	if w.state.hasPendingBatch() {
+		newMarkerCount-- // That batch appends one.
 	}
-	newMarkerIDs, err := w.uploadMarkers(ctx)
+	header := w.state.buildHeader(journal.KindMarker, position{Epoch: w.state.Epoch, Sequence: w.state.getLastSequence()})
+	next, err := w.uploadMarkerSet(ctx, header, newMarkerCount)
 	if err != nil {
 		return err
 	}
-	if err := w.commitReplacement(ctx, w.state.replaceSpareMarkers(newMarkerIDs[1:])); err != nil {
+	if err := w.commitReplacement(ctx, w.state.announceTakeover(next)); err != nil {
 		return err
 	}
-	if err := w.commitReplacement(ctx, w.state.replaceOldestMarker(newMarkerIDs[0])); err != nil {
+	if err := w.commitReplacement(ctx, w.state.replaceRemainingMarkers(next)); err != nil {
 		return err
 	}
 	isNewIndex := w.state.getLastSequence() == 0
 	if !isNewIndex && !wait.Sleep(ctx, takeoverDelay) {
 		return ctx.Err()
 	}
-	return w.commitState(ctx, w.state.finishTakeover(w.serverID, time.Now()))
+	return w.changeState(ctx, func(q sqldb.Querier) (headState, error) {
+		current, err := readHead(ctx, q)
+		nextState := w.state.finishTakeover(w.serverID, time.Now())
+		nextState.CollectionPausedUntilMillis = current.getPauseEnd().UnixMilli()
+		return nextState, err
+	})
 }
 
 // commitReplacement deletes the markers that nextState has replaced, and then confirms those that it names.
@@ -60,27 +75,43 @@ func (w *writer) commitReplacement(ctx context.Context, nextState headState) err
 }
 
 func (w *writer) confirmMarkers(ctx context.Context) error {
-	return w.checkMarkers(ctx, w.state.listMarkerIDs(), w.store.ConfirmNotDeleted)
+	return w.checkMarkers(ctx, w.state.listConfirmedIDs(), w.store.ConfirmNotDeleted)
 }
 
 func (w *writer) commitState(ctx context.Context, nextState headState) error {
 	return w.changeState(ctx, func(sqldb.Querier) (headState, error) { return nextState, nil })
 }
 
-// uploadMarkers returns a replacement for each marker. Each gets the sequence of the batch that uploaded the
-// original, by which a rebuild orders them.
-func (w *writer) uploadMarkers(ctx context.Context) ([]string, error) {
-	oldestSequence := w.state.getLastSequence() - (markerCount - 1)
-	markerIDs := make([]string, w.state.Applied.Sequence-oldestSequence+1)
-	uploads, ctx := errgroup.WithContext(ctx)
-	for markerIndex := range markerIDs {
-		header := buildCheckpointHeader(journal.KindMarker, head{headState: w.state})
-		header.Sequence = oldestSequence + int64(markerIndex)
-		uploads.Go(func() error {
-			marker, err := w.uploadJournalVideo(ctx, header, nil)
-			markerIDs[markerIndex] = marker.ID
-			return err
-		})
+// uploadMarkerSet uploads rotatingCount markers for batches, an owner marker and the tiebreakers.
+func (s *storage) uploadMarkerSet(ctx context.Context, header journal.Header, rotatingCount int) (markerSet, error) {
+	header.UnixMillis = time.Now().UnixMilli()
+	var uploads errgroup.Group
+	startUploads := func(kind journal.Kind, count int) []string {
+		header := header
+		header.Kind = kind
+		videoIDs := make([]string, count)
+		for videoIndex := range videoIDs {
+			uploads.Go(func() (err error) {
+				for attemptCount := 0; videoIDs[videoIndex] == "" && attemptCount < markerUploadAttemptCount; attemptCount++ {
+					var video journal.Video
+					video, err = s.uploadJournalVideo(ctx, header, nil)
+					videoIDs[videoIndex] = video.ID
+				}
+				return err
+			})
+		}
+		return videoIDs
 	}
-	return markerIDs, uploads.Wait()
+	uploaded := markerSet{
+		markerIDs:      startUploads(journal.KindMarker, rotatingCount),
+		ownerMarkerIDs: startUploads(journal.KindOwnerMarker, 1),
+		tiebreakerIDs:  startUploads(journal.KindTiebreaker, tiebreakerCount),
+	}
+	err := uploads.Wait()
+	if err != nil {
+		videoIDs := slices.Concat(uploaded.markerIDs, uploaded.ownerMarkerIDs, uploaded.tiebreakerIDs)
+		// fsck finds those whose deletion fails.
+		_, _ = s.deleteVideos(ctx, slices.DeleteFunc(videoIDs, func(videoID string) bool { return videoID == "" }))
+	}
+	return uploaded, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,9 +61,10 @@ func TestTakeoverOutlastsReadLeases(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("key", "old")
-		reader := f.openReader(f.database)
+		requireSuccess(t, f.Close()) // Its renewals would mark the database as outdated.
+		reader := f.openReader(f.openDatabase())
 		reader.requireText("key", "old")
-		f.promoteCopy(dumpTables(t, f.database)).startGateway().putObject("key", "new")
+		f.promoteCopy(dumpTables(t, reader.database)).startGateway().putObject("key", "new")
 		reader.requireOutdated("key")
 	})
 }
@@ -86,6 +88,24 @@ func TestTakeoverFencesBatchOfFormerPrimary(t *testing.T) {
 		promoted.putObject("other", "text")
 		promoted.createDatabase = createSQLitePath
 		promoted.requireEqualRebuild()
+	})
+}
+
+// The former writer has no renewal of a read lease that could tell it.
+func TestBatchFailsIfATakeoverPrecedesItsDeletion(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.Close())
+		former := f.openReader(f.openDatabase())
+		promoted := f.promoteCopy(dumpTables(t, former.database))
+		former.store = deletionHookStore{f.videos, func() { promoted.startGateway().putObject("key", "new") }}
+		w := newWriter(former.Index)
+		current, err := readHead(t.Context(), former.database)
+		requireSuccess(t, err)
+		_, err = w.claimLease(t.Context(), current.lease)
+		requireSuccess(t, err)
+		w.queue.pushBack(encodeValue(&submission{Request: Request{Barrier: &Barrier{}}}))
+		requireError(t, w.commitNextBatch(t.Context()), ErrStaleDatabase)
 	})
 }
 
@@ -121,8 +141,9 @@ func TestCopyOfSQLiteFileIsFenced(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		path, _ := f.restoreCopy(dumpTables(t, f.database))
-		copied := f.openProcess(buildOptions(path, f.videos))
-		time.Sleep(time.Second) // Lets the gateway of the copy become its writer.
+		options := buildOptions(path, f.videos)
+		options.IsGateway = false // A gateway would take over.
+		copied := f.openProcess(options)
 		f.putObject("key", "text")
 		copied.requireFenced()
 	})
@@ -210,5 +231,86 @@ func TestTakeoverFencesInterruptedTakeover(t *testing.T) {
 		store.isRefusing.Store(false)
 		time.Sleep(2 * takeoverDelay)
 		interrupted.requireOutdated("key")
+	})
+}
+
+// Both contenders confirm every marker before either deletes one, and then proceed in step.
+func TestSimultaneousTakeoversDoNotBothSucceed(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "text")
+		backup := dumpTables(t, f.database)
+		requireSuccess(t, f.Close())
+		var takeovers sync.WaitGroup
+		var successCount atomic.Int32
+		for range 2 {
+			promoted := f.promoteCopy(backup)
+			promoted.store = deletionHookStore{promoted.store, func() { time.Sleep(time.Second) }}
+			w := newWriter(promoted.Index)
+			current, err := readHead(t.Context(), promoted.database)
+			requireSuccess(t, err)
+			_, err = w.claimLease(t.Context(), current.lease)
+			requireSuccess(t, err)
+			w.store = lockstepStore{w.store}
+			takeovers.Go(func() {
+				if w.recoverPendingBatch(t.Context()) == nil {
+					successCount.Add(1)
+				}
+			})
+		}
+		takeovers.Wait()
+		if successCount.Load() > 1 {
+			t.Fatal("both takeovers have succeeded")
+		}
+		f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil)).putObject("key", "new")
+	})
+}
+
+// lockstepStore confirms a video after all deletions of the same instant.
+type lockstepStore struct{ Store }
+
+func (s lockstepStore) ConfirmNotDeleted(ctx context.Context, videoID string) error {
+	time.Sleep(time.Millisecond)
+	return s.Store.ConfirmNotDeleted(ctx, videoID)
+}
+
+func TestRebuiltDatabaseConfirmsEachReadUntilItsTakeover(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		opened, err := openStorage(f.rebuildWith(f.videos, RebuildOptions{}, nil), sqldb.Open)
+		requireSuccess(t, err)
+		defer opened.database.Close()
+		rebuilt := f.openReader(opened.database)
+		rebuilt.requireText("key", "")
+		f.putObject("key", "text")
+		rebuilt.requireOutdated("key")
+	})
+}
+
+func TestIdleSQLiteGatewayDetectsTakeover(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "old")
+		f.requireText("key", "old")
+		f.promoteCopy(dumpTables(t, f.database)).startGateway().putObject("key", "new")
+		f.requireOutdated("key")
+	})
+}
+
+// The segment is durable before its batch deletes a marker, so a rebuild either has it or is fenced by it.
+func TestRebuildDuringSlowUploadIsFenced(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+			time.Sleep(2 * time.Second)
+			return upload()
+		})
+		var slowWrite sync.WaitGroup
+		slowWrite.Go(func() { f.putObjects([]string{"key"}) })
+		time.Sleep(time.Second)
+		options, _ := f.rebuildCopy()
+		slowWrite.Wait()
+		_, err := Open(t.Context(), options)
+		requireError(t, err, ErrStaleDatabase)
 	})
 }

@@ -34,6 +34,7 @@ type writer struct {
 	// appliedSequence is state.Applied.Sequence, for the goroutine that renews the lease.
 	appliedSequence atomic.Int64
 	termEndedAt     time.Time
+	uploads         batchUploads
 }
 
 func newWriter(x *Index) *writer {

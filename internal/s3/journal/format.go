@@ -1,7 +1,7 @@
 // Package journal defines the videos in which the S3 index stores its changes, and selects the ones
 // that a rebuild replays. It performs no I/O.
 //
-// A journal video of format version 2 has these fields. Integers are big-endian.
+// A journal video of format version 3 has these fields. Integers are big-endian.
 //
 //	bytes  field
 //	4      magic "CRNJ"
@@ -13,7 +13,8 @@
 // Both ciphertexts use AES-256-GCM, with the first 38 bytes as additional data. The key is
 // HKDF-SHA256 of names.key and the salt, so it encrypts only this video. The header has the fields
 // of Header in their order: 1 byte for Kind, 8 for each integer and 16 for each BatchID.
-// An empty payload has no Zstandard frame. Version 1 differs only in that no payload is compressed.
+// An empty payload has no Zstandard frame. Version 2 has the same layout, but its segments have no Lineage,
+// and its only markers are of KindMarker. In version 1, no payload is compressed either.
 package journal
 
 import (
@@ -28,7 +29,7 @@ import (
 
 const (
 	magic         = "CRNJ"
-	formatVersion = 2
+	formatVersion = 3
 	saltOffset    = len(magic) + 2
 	preambleBytes = saltOffset + 32
 	headerBytes   = 65
@@ -63,9 +64,16 @@ const (
 	KindPage
 	// KindCheckpoint lists the pages of a checkpoint.
 	KindCheckpoint
-	// KindMarker has no payload. Its deletion invalidates every database that names it.
+	// KindMarker is deleted by a batch. Its deletion invalidates every database that names it.
 	KindMarker
+	// KindOwnerMarker is the same, but only a takeover deletes it.
+	KindOwnerMarker
+	// KindTiebreaker belongs to a set with the same Epoch, which decides between concurrent takeovers.
+	KindTiebreaker
 )
+
+// IsMarker reports whether a video of this kind has no payload, and matters only through its deletion.
+func (k Kind) IsMarker() bool { return k >= KindMarker }
 
 // BatchID is the random identifier of a batch. The zero value is the parent of the first batch.
 type BatchID = [16]byte

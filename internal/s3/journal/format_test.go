@@ -31,7 +31,7 @@ func TestModifiedVideoIsRefused(t *testing.T) {
 	video := testKey.Encode(testHeader, []byte("payload"))
 	for offset := range video {
 		modified := bytes.Clone(video)
-		modified[offset] ^= 1
+		modified[offset] ^= 0x80
 		expectedErr := ErrForeign
 		if offset >= len(magic) && offset < saltOffset {
 			expectedErr = ErrUnknownVersion

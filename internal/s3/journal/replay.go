@@ -33,16 +33,12 @@ type Replay struct {
 	Segments []Video
 }
 
-// PlanReplay selects the history that contains every acknowledged batch.
-//
-// A writer starts a batch only after the parent's segment is durable, so every acknowledged batch is
-// an ancestor of the newest one, or is that batch. The newest has the highest epoch and, within it,
-// the highest sequence. Following ParentID from there skips duplicated uploads, and the late segment
-// of a writer whose database was replaced.
-func PlanReplay(videos []Video) (Replay, error) {
-	history, err := findHistory(videos)
-	if err != nil {
-		return Replay{}, err
+// PlanReplay returns the videos that reproduce the index after the batch last. Following ParentID from there
+// skips duplicated uploads, and the segments of other branches.
+func PlanReplay(videos []Video, last Header) (Replay, error) {
+	history := FindHistory(videos, last.BatchID)
+	if len(history) == 0 {
+		return Replay{}, fmt.Errorf("%w: missingSequence=%d", ErrGap, last.Sequence)
 	}
 	firstSequence := history[0].Sequence
 	checkpoint := selectCheckpoint(videos, history)
@@ -53,39 +49,37 @@ func PlanReplay(videos []Video) (Replay, error) {
 	return Replay{Checkpoint: checkpoint, Segments: history[max(0, checkpoint.StartSequence-firstSequence):]}, nil
 }
 
-// findHistory returns the newest segment and its consecutive ancestors, the oldest first.
-func findHistory(videos []Video) ([]Video, error) {
+// ListSegmentIDs returns the video IDs of r.Segments.
+func (r Replay) ListSegmentIDs() []string {
+	videoIDs := make([]string, len(r.Segments))
+	for segmentIndex, segment := range r.Segments {
+		videoIDs[segmentIndex] = segment.ID
+	}
+	return videoIDs
+}
+
+// CollectVideoIDs returns the set of all videos that the replay reads.
+func (r Replay) CollectVideoIDs() map[string]bool {
+	videoIDs := map[string]bool{}
+	for _, videoID := range slices.Concat([]string{r.Checkpoint.ID}, r.Checkpoint.PageIDs, r.ListSegmentIDs()) {
+		videoIDs[videoID] = true
+	}
+	return videoIDs
+}
+
+// FindHistory returns the segment of lastBatchID and its consecutive ancestors, the oldest first.
+func FindHistory(videos []Video, lastBatchID BatchID) (history []Video) {
 	segments := map[BatchID]*Video{}
-	var newest *Video
-	for videoIndex := range videos {
-		video := &videos[videoIndex]
-		if video.IndexID != videos[0].IndexID {
-			return nil, fmt.Errorf("the store has the journals of several indexes: indexID=%d otherIndexID=%d",
-				videos[0].IndexID, video.IndexID)
-		}
-		if video.Kind != KindSegment {
-			continue
-		}
-		segments[video.BatchID] = video
-		if newest == nil || CompareBatches(video.Header, newest.Header) > 0 {
-			newest = video
+	for videoIndex, video := range videos {
+		if video.Kind == KindSegment {
+			segments[video.BatchID] = &videos[videoIndex]
 		}
 	}
-	if newest == nil {
-		return nil, ErrEmpty
-	}
-	// A marker proves that the parent of its batch was durable.
-	for _, video := range videos {
-		if video.Kind == KindMarker && video.Epoch >= newest.Epoch && video.Sequence-1 > newest.Sequence {
-			return nil, fmt.Errorf("%w: missingSequence=%d", ErrGap, video.Sequence-1)
-		}
-	}
-	var history []Video
-	for segment := newest; segment != nil; segment = segments[segment.ParentID] {
+	for segment := segments[lastBatchID]; segment != nil; segment = segments[segment.ParentID] {
 		history = append(history, *segment)
 	}
 	slices.Reverse(history)
-	return history, nil
+	return history
 }
 
 // CompareBatches orders two headers by epoch, and then by sequence.

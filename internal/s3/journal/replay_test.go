@@ -26,28 +26,27 @@ func TestPlanReplay(t *testing.T) {
 	page := buildVideo(KindPage, "page", b, 0)
 	testCases := map[string]struct {
 		videos      []Video
+		last        Video
 		expectedIDs string
 		expectedErr error
 	}{
-		"no segment":         {[]Video{page}, "", ErrEmpty},
-		"duplicate":          {[]Video{a, b, b, c}, "abc", nil},
-		"late segment":       {[]Video{a, b, c, late}, "abc", nil},
-		"longer old history": {[]Video{a, b, c, late, buildSegment('y', 'x', 1, 4)}, "abc", nil},
-		"gap":                {[]Video{a, c, d}, "", ErrGap},
-		"late one in a gap":  {[]Video{a, b, late, d}, "", ErrGap},
-		"missing end":        {[]Video{a, b, buildVideo(KindMarker, "marker", d, 0)}, "", ErrGap},
-		"failed last upload": {[]Video{a, b, buildVideo(KindMarker, "marker", c, 0)}, "ab", nil},
-		"checkpoint":         {[]Video{b, c, d, page, buildVideo(KindCheckpoint, "1", c, 2, "page")}, "1bcd", nil},
-		"missing page":       {[]Video{b, c, buildVideo(KindCheckpoint, "1", c, 2, "page")}, "", ErrGap},
-		"gap after start":    {[]Video{c, d, buildVideo(KindCheckpoint, "1", d, 1)}, "", ErrGap},
-		"other history":      {[]Video{a, b, c, late, buildVideo(KindCheckpoint, "1", late, 2)}, "abc", nil},
+		"no segment":         {[]Video{page}, b, "", ErrGap},
+		"duplicate":          {[]Video{a, b, b, c}, c, "abc", nil},
+		"late segment":       {[]Video{a, b, c, late}, c, "abc", nil},
+		"longer old history": {[]Video{a, b, c, late, buildSegment('y', 'x', 1, 4)}, c, "abc", nil},
+		"gap":                {[]Video{a, c, d}, d, "", ErrGap},
+		"late one in a gap":  {[]Video{a, b, late, d}, d, "", ErrGap},
+		"checkpoint":         {[]Video{b, c, d, page, buildVideo(KindCheckpoint, "1", c, 2, "page")}, d, "1bcd", nil},
+		"missing page":       {[]Video{b, c, buildVideo(KindCheckpoint, "1", c, 2, "page")}, c, "", ErrGap},
+		"gap after start":    {[]Video{c, d, buildVideo(KindCheckpoint, "1", d, 1)}, d, "", ErrGap},
+		"other history":      {[]Video{a, b, c, late, buildVideo(KindCheckpoint, "1", late, 2)}, c, "abc", nil},
 		"overlapping checkpoints": {
-			[]Video{a, b, c, d, buildVideo(KindCheckpoint, "1", d, 1), buildVideo(KindCheckpoint, "2", c, 3)}, "2cd", nil,
+			[]Video{a, b, c, d, buildVideo(KindCheckpoint, "1", d, 1), buildVideo(KindCheckpoint, "2", c, 3)}, d, "2cd", nil,
 		},
 	}
 	for name, testCase := range testCases {
 		for range 2 {
-			replay, err := PlanReplay(testCase.videos)
+			replay, err := PlanReplay(testCase.videos, testCase.last.Header)
 			actualIDs := replay.Checkpoint.ID
 			for _, segment := range replay.Segments {
 				actualIDs += segment.ID
@@ -57,13 +56,5 @@ func TestPlanReplay(t *testing.T) {
 			}
 			slices.Reverse(testCase.videos)
 		}
-	}
-}
-
-func TestSeveralIndexesAreRefused(t *testing.T) {
-	other := buildSegment('b', 0, 1, 1)
-	other.IndexID = 1
-	if _, err := PlanReplay([]Video{buildSegment('a', 0, 1, 1), other}); err == nil {
-		t.Error("PlanReplay selects one of two indexes")
 	}
 }

@@ -78,34 +78,34 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index applies only a durable batch", indexDirectory + "commit.go",
-			"encodeValue(&pending.Changes))\n\t\tif err != nil {\n\t\t\treturn err",
-			"encodeValue(&pending.Changes))\n\t\tif err != nil {\n\t\t\tsegment.ID = w.state.MarkerIDs[0]",
+			"if err := uploads.Wait(); err != nil {\n\t\treturn err",
+			"if uploads.Wait() != nil {\n\t\tw.uploads.segment.ID = w.state.MarkerIDs[0]",
 			"TestSimulatedGatewayFaults",
 		},
 		{
 			"the S3 index completes the pending batch of the previous writer", indexDirectory + "commit.go",
-			"!w.state.hasPendingBatch()", "true",
+			"err := w.completeBatch(ctx, pending, map", "err := w.completeBatch(ctx, batch{Outcome: pending.Outcome}, map",
 			"TestSimulatedDatabaseLosses",
 		},
 		{
 			"the S3 index deletes a marker with each batch", indexDirectory + "commit.go",
-			"pending.RetiredMarkerIDs = w.state.MarkerIDs", "",
+			"pending.RetiredMarkerIDs = w.state.MarkerIDs[:1]", "",
 			"TestSQLiteConformance/RestoredBackup",
 		},
 		{
 			"the S3 index verifies its markers before a batch", indexDirectory + "commit.go",
-			"w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat); err", "ctx.Err(); err",
-			"TestCopyOfSQLiteFileIsFenced",
+			"w.checkMarkers(ctx, w.state.listMarkerIDs(), w.store.Stat); err", "ctx.Err(); err",
+			"TestLostMarkerBlocksBatches",
 		},
 		{
-			"the S3 index verifies its markers after a segment's upload", indexDirectory + "commit.go",
-			"return w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat)", "return nil",
-			"TestRebuildFencesSlowUpload",
+			"the S3 index deletes a marker only after the segment's upload", indexDirectory + "commit.go",
+			"var uploads errgroup.Group", "var uploads errgroup.Group; _, _ = w.deleteVideos(ctx, pending.RetiredMarkerIDs)",
+			"TestRebuildDuringSlowUploadIsFenced",
 		},
 		{
 			"the S3 index confirms its markers after it has deleted one", indexDirectory + "commit.go",
 			"return w.confirmMarkers(ctx)", "return nil",
-			"TestTakeoverFencesBatchOfFormerPrimary",
+			"TestBatchFailsIfATakeoverPrecedesItsDeletion",
 		},
 		{
 			"the S3 index waits for the read leases of the former primary", indexDirectory + "takeover.go",
@@ -123,7 +123,7 @@ func listIndexGuards() []guard {
 			"TestSimulatedDatabaseLosses",
 		},
 		{
-			"the S3 index uploads the last segment again after a rebuild", indexDirectory + "rebuild.go",
+			"the S3 index uploads the last segment again after a rebuild", indexDirectory + "rebuildplan.go",
 			", Pending: getPosition(last.Header)", "",
 			"TestSQLiteConformance/^Rebuild",
 		},
@@ -134,8 +134,83 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index keeps the segments from the start of a checkpoint", indexDirectory + "checkpoint.go",
-			"record.StartSequence = start.Applied", "record.StartSequence = end.Applied",
+			"video.StartSequence = record.StartSequence", "video.StartSequence = end.Applied.Sequence",
 			"TestSQLiteConformance/Checkpoint",
+		},
+		{
+			"the S3 index runs maintenance only on the server that it has verified", indexDirectory + "verified.go",
+			"d.version.checkSuccessor(current.getVersion()); err", "ctx.Err(); err",
+			"TestMaintenanceFailsOnAFormerPrimary",
+		},
+		{
+			"the S3 index lets at most one of two takeovers succeed", indexDirectory + "protocol.go",
+			"range s.TiebreakerIDs {", "range s.TiebreakerIDs[:0] {",
+			"TestSimultaneousTakeoversDoNotBothSucceed",
+		},
+		{
+			"the S3 index treats a rebuilt database as a new server", indexDirectory + "head.go",
+			"return !h.isOwnedBy(h.serverID)", "return h.Lineage.Term != noTerm && !h.isOwnedBy(h.serverID)",
+			"TestRebuiltDatabaseConfirmsEachReadUntilItsTakeover",
+		},
+		{
+			"the S3 index detects a writer beside a rebuild", indexDirectory + "rebuildplan.go",
+			"!knownIDs[videoID] && !isMarker", "!knownIDs[videoID] && isMarker && false",
+			"TestRebuildBesideWriterIsOutdated",
+		},
+		{
+			"the S3 index confirms a skipped marker", indexDirectory + "protocol.go",
+			"slices.Concat(s.listMarkerIDs(), s.RetainedMarkerIDs)", "s.listMarkerIDs()",
+			"TestSkippedMarkerDoesNotKeepACopyValid",
+		},
+		{
+			"the S3 index drops no branch with changes", indexDirectory + "rebuildplan.go",
+			"SelectBranches(ends.branches,", "SelectBranches(ends.branches[:1],",
+			"TestRebuildRefusesTwoBranchesWithChanges",
+		},
+		{
+			"the S3 index journals the decision to discard batches", indexDirectory + "commit.go",
+			"if w.state.hasJournaledTerm()", "if w.state.Applied.Sequence > 0",
+			"TestSQLiteConformance/DiscardIsJournaled",
+		},
+		{
+			"the S3 index notices a lost last segment", indexDirectory + "rebuildplan.go",
+			"if !mayBeLast", "if false",
+			"TestSQLiteConformance/LostLastSegment",
+		},
+		{
+			"the S3 index reads a checkpoint back", indexDirectory + "checkpoint.go",
+			"stored, err := s.downloadEncodedPayload(ctx, video.ID)", "stored := payload",
+			"TestCheckpointIsReadBackBeforeItReleasesTheJournal",
+		},
+		{
+			"the S3 index compares a checkpoint with the journal that it releases", indexDirectory + "checkpoint.go",
+			"err != nil && !trustsDatabase", "err != nil && false",
+			"TestSQLiteConformance/RowsDifferFromJournal",
+		},
+		{
+			"the S3 index lets no rebuild overwrite another", indexDirectory + "rebuild.go",
+			"if previousErr == nil || isEmpty", "if false",
+			"TestOverlappingRebuildsKeepTheFirstResult",
+		},
+		{
+			"the S3 index restores no row without its bytes", indexDirectory + "rebuild.go",
+			"!p.options.AllowsMissingExtents", "false",
+			"TestSQLiteConformance/UntilNeedsExtents",
+		},
+		{
+			"the S3 index lets the writer decide on each orphan", indexDirectory + "orphans.go",
+			"return errOrphanInUse", "return nil",
+			"TestSQLiteConformance/WriterDecidesOrphans",
+		},
+		{
+			"the S3 index journals a pause", indexDirectory + "protocol.go",
+			"&segmentState{s.Lineage, s.CollectionPausedUntilMillis,", "&segmentState{s.Lineage, 0,",
+			"TestSQLiteConformance/PauseSurvivesRebuild",
+		},
+		{
+			"the S3 index journals pending collections", indexDirectory + "checkpoint.go",
+			"page.UnusedVideoIDs = append(page.UnusedVideoIDs, videoID)", "",
+			"TestSQLiteConformance/GarbageSurvivesRebuild",
 		},
 	}
 }

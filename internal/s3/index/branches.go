@@ -1,0 +1,67 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/journal"
+)
+
+// branchEnds has the last segment of each branch of a journal that no other branch covers.
+type branchEnds struct {
+	// branches has the newest first.
+	branches []journal.Branch
+	states   map[journal.BatchID]segmentState
+}
+
+// readBranchEnds downloads the last segment of each writer among videos. It disregards a segment that has been
+// deleted since the listing, and one that is unreadable and was created after until.
+func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, until time.Time) (branchEnds, error) {
+	segments := journal.ListLastSegments(videos)
+	states := make([]segmentState, len(segments))
+	errs := make([]error, len(segments))
+	var downloads errgroup.Group
+	downloads.SetLimit(storeConcurrency)
+	for segmentIndex, segment := range segments {
+		downloads.Go(func() error {
+			lineage := journal.BuildVersion2Lineage(segment.IndexID, segment.Epoch, segment.Sequence)
+			changes := changeSet{}
+			errs[segmentIndex] = s.downloadPayload(ctx, segment.ID, &changes)
+			states[segmentIndex] = *cmp.Or(changes.State, &segmentState{Lineage: lineage})
+			return nil
+		})
+	}
+	_ = downloads.Wait()
+
+	ends := branchEnds{states: map[journal.BatchID]segmentState{}}
+	skippedIDs := videoIDSet{}
+	for segmentIndex, segment := range segments {
+		switch err := errs[segmentIndex]; {
+		case err == nil:
+			ends.branches = append(ends.branches, journal.Branch{Header: segment.Header, Lineage: states[segmentIndex].Lineage})
+			ends.states[segment.BatchID] = states[segmentIndex]
+		case errors.Is(err, client.ErrDeleted) || isUnreadable(err) && isCreatedAfter(segment.ID, until):
+			skippedIDs[segment.ID] = true
+		default:
+			return branchEnds{}, err
+		}
+	}
+	if len(skippedIDs) > 0 {
+		isSkipped := func(video journal.Video) bool { return skippedIDs[video.ID] }
+		return s.readBranchEnds(ctx, slices.DeleteFunc(slices.Clone(videos), isSkipped), until)
+	}
+	ends.branches = journal.RemoveCoveredBranches(ends.branches)
+	return ends, nil
+}
+
+// listUncoveredChanges returns the branches with a change that own neither has nor supersedes.
+func (e branchEnds) listUncoveredChanges(own journal.Branch) []journal.Branch {
+	isCovered := func(other journal.Branch) bool { return own.CoversBatch(other.Lineage.LastChange) }
+	return slices.DeleteFunc(slices.Clone(e.branches), isCovered)
+}

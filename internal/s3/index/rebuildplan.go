@@ -1,0 +1,264 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/journal"
+)
+
+// rebuildPlan is what a rebuild has decided from the store, before it touches the database.
+//
+// The rebuilt database must become outdated by any batch that it lacks. So it names every marker that another copy
+// may still use, and confirms them after the listing. A batch that was acknowledged before that confirmation has
+// deleted the marker that its parent names, and its segment is then in any later listing.
+type rebuildPlan struct {
+	*storage
+	options   RebuildOptions
+	inventory journalInventory
+	extents   *extentListing
+	// ends includes the batches that options discards.
+	ends branchEnds
+	// markers are those that are not deleted. The unreadable ones are also in unreadableIDs.
+	markers       map[string]journal.Header
+	unreadableIDs []string
+	// isOutdated is set if a writer has overtaken the listing.
+	isOutdated bool
+	replay     journal.Replay
+	state      headState
+}
+
+func (s *storage) planRebuild(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
+	p := &rebuildPlan{storage: s, options: options}
+	for _, runStep := range []func(context.Context) error{p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay} {
+		if err := runStep(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func (p *rebuildPlan) listJournal(ctx context.Context) (err error) {
+	p.extents = newExtentListing()
+	p.inventory, err = p.readInventory(ctx, p.extents.addExtent)
+	if err != nil {
+		return err
+	}
+	if len(p.inventory.videos) == 0 && p.inventory.foreignCount > 0 {
+		return ErrWrongKey
+	}
+	p.ends, err = p.readBranchEnds(ctx, p.inventory.videos, p.options.Until)
+	if err == nil && len(p.ends.branches) == 0 {
+		return cmp.Or(p.inventory.requireReadable(time.Time{}), journal.ErrEmpty)
+	}
+	return err
+}
+
+// listMarkerCandidates returns the listed markers that a batch or a takeover may still delete, and those that the
+// last segments name. An unreadable video of a marker's size counts as a KindMarker, unless a segment names it.
+func (p *rebuildPlan) listMarkerCandidates() map[string]journal.Header {
+	candidates := map[string]journal.Header{}
+	newest := p.ends.branches[0]
+	for _, video := range p.inventory.videos {
+		// The database of an index of journal version 2 names one more marker.
+		isRetired := video.Kind == journal.KindMarker && video.Epoch <= newest.Epoch && video.Sequence < newest.Sequence-markerCount
+		if video.Kind.IsMarker() && !isRetired {
+			candidates[video.ID] = video.Header
+		}
+	}
+	for videoID := range p.inventory.unreadableErrors {
+		if hasMarkerSize(videoID) {
+			candidates[videoID] = journal.Header{Kind: journal.KindMarker}
+		}
+	}
+	for _, branch := range p.ends.branches {
+		if state := p.ends.states[branch.BatchID]; state.NextMarkerID != "" {
+			candidates[state.NextMarkerID] = journal.Header{Kind: journal.KindMarker}
+			candidates[state.OwnerMarkerID] = journal.Header{Kind: journal.KindOwnerMarker}
+		}
+	}
+	return candidates
+}
+
+func (p *rebuildPlan) confirmMarkers(ctx context.Context) error {
+	p.markers = p.listMarkerCandidates()
+	listedIDs := p.inventory.collectVideoIDs()
+	markerIDs := slices.Sorted(maps.Keys(p.markers))
+	for markerIndex, err := range checkVideos(ctx, markerIDs, p.store.ConfirmNotDeleted) {
+		markerID := markerIDs[markerIndex]
+		if errors.Is(err, client.ErrDeleted) {
+			delete(p.markers, markerID)
+			continue
+		}
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		readErr := p.inventory.unreadableErrors[markerID]
+		if !listedIDs[markerID] {
+			readErr = p.store.Stat(ctx, markerID)
+		}
+		switch {
+		case readErr == nil:
+		case !isUnreadable(readErr):
+			return readErr
+		// An export lacks the markers that were retired while it ran.
+		case errors.Is(readErr, client.ErrDeleted) || !listedIDs[markerID] && !p.options.Until.IsZero():
+			delete(p.markers, markerID)
+		case p.options.SkipsUnreadableMarkers:
+			p.unreadableIDs = append(p.unreadableIDs, markerID)
+		default:
+			return fmt.Errorf("%w: %w: after an import, pass --until; if the cluster has lost it, pass --skip-unreadable-markers",
+				errUnreadableMarker, readErr)
+		}
+	}
+	return nil
+}
+
+// isComplete reports whether no batch has followed that of branch, and no takeover.
+func (p *rebuildPlan) isComplete(branch journal.Branch) bool {
+	state := p.ends.states[branch.BatchID]
+	_, hasNextMarker := p.markers[state.NextMarkerID]
+	_, hasOwnerMarker := p.markers[state.OwnerMarkerID]
+	return hasNextMarker && hasOwnerMarker
+}
+
+// detectWriter lists the store again, unless the markers show that the first listing has every acknowledged batch.
+func (p *rebuildPlan) detectWriter(ctx context.Context) error {
+	if len(p.ends.branches) == 1 && p.isComplete(p.ends.branches[0]) {
+		return nil
+	}
+	// Without a marker, no takeover could fence this database. Of two such rebuilds, at least one lists the other's markers.
+	isFenceable := func(header journal.Header) bool { return header.Kind != journal.KindTiebreaker }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(p.markers)), isFenceable) {
+		if err := p.addMarkers(ctx); err != nil {
+			return err
+		}
+	}
+	second, err := p.readInventory(ctx, nil)
+	if err != nil {
+		return err
+	}
+	knownIDs := p.inventory.collectVideoIDs()
+	for videoID := range second.collectVideoIDs() {
+		_, isMarker := p.markers[videoID]
+		p.isOutdated = p.isOutdated || !knownIDs[videoID] && !isMarker
+	}
+	return p.inventory.requireReadable(p.options.Until)
+}
+
+func (p *rebuildPlan) addMarkers(ctx context.Context) error {
+	newest := p.ends.branches[0]
+	// The epoch 0 keeps a later rebuild from taking these for the markers of a takeover.
+	header := journal.Header{IndexID: newest.IndexID, Sequence: newest.Sequence}
+	added, err := p.uploadMarkerSet(ctx, header, 1)
+	for kind, videoIDs := range map[journal.Kind][]string{
+		journal.KindMarker: added.markerIDs, journal.KindOwnerMarker: added.ownerMarkerIDs, journal.KindTiebreaker: added.tiebreakerIDs,
+	} {
+		for _, videoID := range videoIDs {
+			p.markers[videoID] = journal.Header{Kind: kind}
+		}
+	}
+	return err
+}
+
+func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
+	videos, ends := p.inventory.videos, p.ends
+	if until := p.options.Until; !until.IsZero() {
+		isLater := func(video journal.Video) bool { return video.UnixMillis > until.UnixMilli() }
+		videos = slices.DeleteFunc(slices.Clone(videos), isLater)
+		ends, err = p.readBranchEnds(ctx, videos, until)
+		if err != nil {
+			return err
+		}
+	}
+	candidates, err := journal.SelectBranches(ends.branches, p.options.KeptBranch)
+	if errors.Is(err, journal.ErrFork) {
+		return fmt.Errorf("%w: pass --keep-branch with one of them, which discards the others", err)
+	}
+	for _, branch := range candidates {
+		p.replay, err = journal.PlanReplay(videos, branch.Header)
+		err = cmp.Or(err, p.checkEnd(videos, ends, branch))
+		if err == nil {
+			p.state = p.buildState(branch)
+			return nil
+		}
+	}
+	switch {
+	case !errors.Is(err, journal.ErrGap):
+		return err
+	case p.isOutdated:
+		return fmt.Errorf("%w: %w", errConcurrentWriter, err)
+	default:
+		return fmt.Errorf("%w: run `coralreel-s3 checkpoint` if you have the database, or pass --until with an earlier time, "+
+			"which after an import is the export's s3_time", err)
+	}
+}
+
+// checkEnd returns journal.ErrGap if the markers among videos show that a lost segment follows branch.
+func (p *rebuildPlan) checkEnd(videos []journal.Video, ends branchEnds, branch journal.Branch) error {
+	if p.isComplete(branch) {
+		return nil
+	}
+	// Only a takeover deletes the next marker without a segment.
+	mayBeLast := p.isOutdated || !p.options.Until.IsZero() || ends.states[branch.BatchID].NextMarkerID == ""
+	for _, video := range videos {
+		mayBeLast = mayBeLast || video.Kind == journal.KindTiebreaker && video.Epoch >= branch.Lineage.Term
+		// A marker proves that the parent of its batch was durable.
+		isLater := video.Kind == journal.KindMarker && video.Epoch >= branch.Epoch && video.Sequence-1 > branch.Sequence
+		isOfOtherBranch := func(other journal.Branch) bool {
+			return other.BatchID != branch.BatchID && video.Sequence <= other.Sequence+1
+		}
+		if isLater && !slices.ContainsFunc(ends.branches, isOfOtherBranch) {
+			return fmt.Errorf("%w: missingSequence=%d", journal.ErrGap, video.Sequence-1)
+		}
+	}
+	if !mayBeLast {
+		return fmt.Errorf("%w: missingSequence=%d", journal.ErrGap, branch.Sequence+1)
+	}
+	return nil
+}
+
+// buildState returns the head of the rebuilt database. Its first segment will record that it supersedes every
+// branch of the listing.
+//
+// The last batch is both applied and pending. Its segment may come from an upload that was never
+// acknowledged, so the first writer uploads it again before a later batch depends on it.
+func (p *rebuildPlan) buildState(last journal.Branch) headState {
+	state := headState{IndexID: last.IndexID, Applied: getPosition(last.Header), Pending: getPosition(last.Header)}
+	state.Lineage = journal.Lineage{Term: noTerm, LastChange: last.Lineage.LastChange}
+	for _, branch := range p.ends.branches {
+		end := branch.GetPosition()
+		// The takeover will fence a batch in progress. That does not hold in the source of an import, which needs Until.
+		if p.options.Until.IsZero() {
+			end.Sequence++
+		}
+		state.Lineage = state.Lineage.Supersede(branch.Lineage.Superseded...).Supersede(end)
+		state.CollectionPausedUntilMillis = max(state.CollectionPausedUntilMillis, p.ends.states[branch.BatchID].CollectionPausedUntilMillis)
+		// The journal lacks the cutoff, which precedes its batch.
+		state.OrphanCutoffMillis = max(state.OrphanCutoffMillis, branch.UnixMillis)
+	}
+	for _, video := range p.inventory.videos {
+		state.Epoch = max(state.Epoch, video.Epoch+1)
+	}
+	tiebreakerIDs := map[int64][]string{}
+	for _, markerID := range slices.Sorted(maps.Keys(p.markers)) {
+		switch header := p.markers[markerID]; header.Kind {
+		case journal.KindTiebreaker:
+			tiebreakerIDs[header.Epoch] = append(tiebreakerIDs[header.Epoch], markerID)
+		case journal.KindOwnerMarker:
+			state.OwnerMarkerIDs = append(state.OwnerMarkerIDs, markerID)
+		default:
+			state.MarkerIDs = append(state.MarkerIDs, markerID)
+		}
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(tiebreakerIDs)) {
+		state.TiebreakerIDs = append(state.TiebreakerIDs, tiebreakerIDs[epoch])
+	}
+	return state.abandonMarkers(p.unreadableIDs)
+}
