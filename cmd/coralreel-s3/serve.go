@@ -155,6 +155,7 @@ func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error)
 		MinPartBytes:   p.settings.MinPartBytes,
 		MaxConnections: p.settings.MaxConnections,
 		Domain:         p.settings.Domain,
+		TrustedProxies: p.settings.ListTrustedProxies(),
 		GetReadURLKey:  func() string { return *p.readURLKey.Load() },
 		Logger:         p.logger,
 		Registerer:     p.registry,
@@ -184,6 +185,11 @@ func (p *gatewayProcess) serveListeners(ctx context.Context, server *protocol.Se
 	}
 	defer listener.Close()
 	p.logger.Info("gateway is serving", "address", listener.Addr())
+	go func() {
+		if err := server.CheckPolicies(ctx); err != nil && ctx.Err() == nil {
+			p.logger.Warn("the stored policies are checked only when a request needs them", "error", err)
+		}
+	}()
 	failures := make(chan error, 2)
 	go func() { failures <- fmt.Errorf("listen_address: %w", server.Serve(listener)) }()
 	go func() { failures <- fmt.Errorf("metrics_listen_address: %w", metricsServer.ListenAndServe()) }()

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,10 +31,11 @@ func (c cluster) startS3Proxy() (*s3.Client, string) {
 	configuration := strings.NewReplacer(
 		":443 ssl", address+" #",
 		"default-server ssl", "#",
+		"user haproxy\n    group haproxy", "",
 		"s3-0.example.com:7480", strings.TrimPrefix(gatewayURLs[0], "http://"),
 		"s3-1.example.com:7480", strings.TrimPrefix(gatewayURLs[1], "http://"),
 	).Replace(c.readSourceFile("deploy/haproxy/s3.cfg"))
-	if strings.Contains(configuration, "example.com") {
+	if strings.Contains(configuration, "example.com:") {
 		c.Fatal("the configuration names a host that is not a gateway of the test")
 	}
 	path := filepath.Join(c.directory, "s3.cfg")
@@ -96,5 +98,11 @@ func TestS3DeploymentFiles(t *testing.T) {
 			return checkCondition(strings.Contains(string(log), "has no server available"), "log=%q error=%v", log, err)
 		})
 		c.waitUntil(readKey)
+		check, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, c.getState().S3.URLs[1]+"/_health", nil)
+		c.requireSuccess(err)
+		response, err := http.DefaultClient.Do(check)
+		c.requireSuccess(err)
+		defer response.Body.Close()
+		c.expect(response.StatusCode == http.StatusOK, "OPTIONS /_health depends on the database: status=%d", response.StatusCode)
 	})
 }

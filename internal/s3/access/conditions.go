@@ -2,67 +2,144 @@ package access
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
-// IsComparedCorrectly reports whether the library's comparison of value with a condition's pattern is correct.
-// It has the faults that patterns.go describes, but no hook for the value.
-func IsComparedCorrectly(value []byte) bool {
-	return !slices.ContainsFunc(value, func(element byte) bool { return element == '*' || element >= utf8.RuneSelf })
+// condition is one key under one operator of a statement's Condition.
+type condition struct {
+	key           *conditionKey
+	holdsIfAbsent bool
+	// evaluateValue fails for a value that its operator cannot compare.
+	evaluateValue func(value string) (holds bool, err error)
 }
 
-// BuildDocument returns the policy for one request. valuesByKey has the request's values for which IsComparedCorrectly
-// is false, by their condition keys in lower case. The patterns of those keys are compared here.
-func (s *Selection) BuildDocument(valuesByKey map[string]string) ([]byte, error) {
-	if len(valuesByKey) == 0 {
-		return s.document, nil
+// holdsFor evaluates the condition for the actions that define its key.
+// What the gateway cannot know holds in a Deny, and not in an Allow.
+func (c condition) holdsFor(request *Request, isDeny bool) bool {
+	switch {
+	case c.key.variesByListing && request.IsBucketListing:
+		return !isDeny
+	case c.key.needsConnection && request.Connection == nil:
+		return isDeny
 	}
-	statements := slices.Clone(s.statements)
-	for statementIndex, element := range statements {
-		condition, err := resolvePatterns(element.Condition, valuesByKey)
-		if err != nil {
-			return nil, fmt.Errorf("parse a condition of the stored policy: %w", err)
-		}
-		statements[statementIndex].Condition = condition
+	value := c.key.getValue(request)
+	if value == nil {
+		return c.holdsIfAbsent
 	}
-	return s.encodeDocument(statements)
+	holds, err := c.evaluateValue(*value)
+	if err != nil {
+		return isDeny
+	}
+	return holds
 }
 
-func resolvePatterns(condition json.RawMessage, valuesByKey map[string]string) (json.RawMessage, error) {
-	if len(condition) == 0 {
-		return condition, nil
+// parseConditions returns no condition with an error.
+func parseConditions(block json.RawMessage, actionPatterns []string) (conditions []condition, err error) {
+	operatorMembers, isObject := splitObject(block)
+	if !isObject && string(block) != "null" {
+		return nil, newMalformedError("Condition is not a JSON object")
 	}
-	var operators map[string]map[string]json.RawMessage
-	if err := json.Unmarshal(condition, &operators); err != nil {
+	if err := checkUniqueNames(operatorMembers); err != nil {
 		return nil, err
 	}
-	for operator, patternsByKey := range operators {
-		usesPatterns := strings.Contains(operator, "Like") || strings.Contains(operator, "Arn")
-		for key, patterns := range patternsByKey {
-			if value, hasValue := valuesByKey[strings.ToLower(key)]; hasValue && usesPatterns {
-				patternsByKey[key] = buildEquivalentPattern(patterns, value)
+	for _, operatorMember := range operatorMembers {
+		keyMembers, _ := splitObject(operatorMember.value)
+		if len(keyMembers) == 0 {
+			return nil, newMalformedError("The condition operator %s has no key", operatorMember.name)
+		}
+		if err := checkUniqueNames(keyMembers); err != nil {
+			return nil, err
+		}
+		for _, keyMember := range keyMembers {
+			parsed, err := parseCondition(operatorMember.name, keyMember)
+			if err != nil {
+				return nil, err
 			}
+			if slices.ContainsFunc(actionPatterns, parsed.key.excludesAction) {
+				return nil, newMalformedError("Conditions do not apply to combination of actions and resources in statement")
+			}
+			conditions = append(conditions, parsed)
 		}
 	}
-	return json.Marshal(operators)
+	return conditions, nil
 }
 
-// buildEquivalentPattern returns a pattern that the bytes of value match exactly if value matches one of
-// encodedPatterns, which is a JSON scalar or array. Only a string can match such a value.
-func buildEquivalentPattern(encodedPatterns json.RawMessage, value string) json.RawMessage {
-	var operand any
-	_ = json.Unmarshal(encodedPatterns, &operand) // It is a part of a parsed document.
-	patterns, isArray := operand.([]any)
-	if !isArray {
-		patterns = []any{operand}
+// excludesAction reports whether pattern names a single action, for which S3 does not define the key.
+func (k *conditionKey) excludesAction(pattern string) bool {
+	return !strings.ContainsAny(pattern, "*?") && !slices.ContainsFunc(findActions(pattern), k.isDefinedFor)
+}
+
+func parseCondition(operatorName string, keyMember member) (condition, error) {
+	qualifier, baseName, isQualified := strings.Cut(operatorName, ":")
+	if !isQualified {
+		qualifier, baseName = "", operatorName
 	}
-	for _, element := range patterns {
-		if pattern, isString := element.(string); isString && matchesPattern(pattern, value) {
-			return json.RawMessage(`"` + strings.Repeat("?", len(value)) + `"`)
+	baseName, isOptional := strings.CutSuffix(baseName, "IfExists")
+	comparison, isComparison := operators[baseName]
+	if isQualified && qualifier != "ForAllValues" && qualifier != "ForAnyValue" || !isComparison && operatorName != "Null" {
+		return condition{}, newOperatorError(operatorName)
+	}
+	key, err := findConditionKey(keyMember.name)
+	if err != nil {
+		return condition{}, err
+	}
+	operands, err := decodeOperands(keyMember)
+	if err != nil {
+		return condition{}, err
+	}
+	if !isComparison {
+		return parseNullCondition(key, operands)
+	}
+	if !key.acceptsOperands(comparison.operandType, operands) {
+		return condition{}, newMalformedError("The operator %s cannot compare %s with %q", operatorName, key.name, operands)
+	}
+	matchValue, err := comparison.parseOperands(operands)
+	return condition{
+		key:           key,
+		holdsIfAbsent: isOptional || qualifier == "ForAllValues" || !isQualified && comparison.isNegated,
+		evaluateValue: func(value string) (bool, error) {
+			isMatch, err := matchValue(value)
+			return isMatch != comparison.isNegated, err
+		},
+	}, err
+}
+
+func newOperatorError(operatorName string) error {
+	if strings.Contains(operatorName, "Arn") || strings.Contains(operatorName, "Binary") {
+		return newUnsupportedError("The condition operator %s is not implemented.", operatorName)
+	}
+	return newMalformedError("Invalid Condition type : %s", operatorName)
+}
+
+func (k *conditionKey) acceptsOperands(kind operandType, operands []string) bool {
+	isImpossible := func(operand string) bool { return !k.stringOperands.MatchString(operand) }
+	return k.operandTypes&kind != 0 && (kind != stringOperand || k.stringOperands == nil || !slices.ContainsFunc(operands, isImpossible))
+}
+
+func decodeOperands(keyMember member) (operands []string, err error) {
+	for _, element := range splitArray(keyMember.value) {
+		operand, isScalar := decodeScalar(element)
+		if !isScalar {
+			return nil, newMalformedError("A value of the condition key %s is not a string, a number or a Boolean", keyMember.name)
 		}
+		if err := checkNoVariable(operand); err != nil {
+			return nil, err
+		}
+		operands = append(operands, operand)
 	}
-	return json.RawMessage(`""`)
+	if len(operands) == 0 {
+		return nil, newMalformedError("The condition key %s has no value", keyMember.name)
+	}
+	return operands, nil
+}
+
+// parseNullCondition returns a comparison of operands with the absence of the key.
+func parseNullCondition(key *conditionKey, operands []string) (condition, error) {
+	matchAbsence, err := operators["Bool"].parseOperands(operands)
+	if err != nil {
+		return condition{}, err
+	}
+	holdsIfAbsent, err := matchAbsence("true")
+	return condition{key, holdsIfAbsent, func(string) (bool, error) { return matchAbsence("false") }}, err
 }

@@ -2,124 +2,131 @@ package access
 
 import (
 	"encoding/json"
-	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/versity/versitygw/auth"
-
-	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// This file adapts bucket policies to the way in which versitygw evaluates them.
+// The gateway evaluates principals, action patterns and conditions itself. Only the library knows the actions and the
+// object keys that a request needs, so it gets the result as a policy without conditions, and compares those two.
 
-// unsetConditionKeys pass the library's validation, but no request has a value for them.
-var unsetConditionKeys = []string{"aws:multifactorauthage", "aws:principalarn", "aws:userid", "aws:username"}
-
-// FindUnsupportedFeature names a part of a policy that versitygw would accept and ignore, or returns "".
-// A Deny statement with such a part would deny less than its author expects.
-func FindUnsupportedFeature(policy []byte) string {
-	var document policyDocument
-	if json.Unmarshal(policy, &document) != nil {
-		return "This form of a policy"
-	}
-	for _, element := range document.Statement {
-		for name, value := range element {
-			if feature := findUnsupportedField(name, value); feature != "" {
-				return feature
-			}
-		}
-	}
-	return ""
-}
-
-func findUnsupportedField(name string, value any) string {
-	switch strings.ToLower(name) {
-	case "sid", "effect", "principal", "action":
-		return ""
-	case "resource", "condition":
-	default:
-		return "The policy element " + name
-	}
-	if strings.Contains(fmt.Sprint(value), "${") {
-		return "A variable in a policy's " + name
-	}
-	operators, _ := value.(map[string]any)
-	for _, operands := range operators {
-		valuesByKey, _ := operands.(map[string]any)
-		for key := range valuesByKey {
-			if slices.Contains(unsetConditionKeys, strings.ToLower(key)) {
-				return "The condition key " + key
-			}
-		}
-	}
-	return ""
-}
-
-// selectedStatement has arrays, which are the form that the library parses fastest.
-type selectedStatement struct {
+// resolvedStatement has arrays, which are the form that the library parses fastest.
+type resolvedStatement struct {
 	Effect    auth.BucketPolicyAccessType
 	Principal []string
 	Action    []auth.Action
 	Resource  []string
-	Condition json.RawMessage `json:",omitempty"`
 }
 
-// Selection is a part of a policy, in the form that the library evaluates with PrepareMatch. It is immutable.
+// Selection has the statements of a policy for one principal. It is immutable.
 type Selection struct {
 	// AllowedPrefixes are prefixes of "BUCKET/KEY" below which every request for the selected action is allowed.
-	// A request outside them may still be allowed, which only the library decides.
+	// A request outside them may still be allowed.
 	AllowedPrefixes []string
-	version         auth.PolicyVersion
-	statements      []selectedStatement
-	document        []byte
+	// The resources of statements are results of markPatterns.
+	statements []policyStatement
+	// document is nil if it depends on the request.
+	document []byte
 }
 
-// SelectStatements returns the statements of bucket's policy that can apply to an access key, or with "", to an
-// anonymous request. action is the only one that the request needs, or "" if that is unknown.
-func SelectStatements(bucket *index.Bucket, accessKeyID string, action auth.Action) (selection *Selection, err error) {
-	var parsed auth.BucketPolicy
-	if err := json.Unmarshal(bucket.Policy, &parsed); err != nil {
-		return nil, fmt.Errorf("parse the stored policy: %w", err)
-	}
-	selection = &Selection{version: parsed.Version, statements: []selectedStatement{}}
-	for _, element := range parsed.Statement {
-		_, namesKey := element.Principals[accessKeyID]
-		_, namesEveryone := element.Principals["*"]
-		if !namesKey && !namesEveryone || action != "" && !element.Actions.FindMatch(action) {
+// SelectStatements returns the statements that can apply to an access key, or with "", to an anonymous request.
+// action is the only one that the request needs, or "" if that is unknown.
+func (p *Policy) SelectStatements(accessKeyID string, action auth.Action) *Selection {
+	selection := &Selection{}
+	for _, element := range p.statements {
+		if slices.Contains(element.principals, accessKeyID) {
+			element.principals = []string{accessKeyID}
+		} else if slices.Contains(element.principals, "*") {
+			element.principals = []string{"*"}
+		} else {
 			continue
 		}
-		selected := selectedStatement{
-			Effect:    element.Effect,
-			Principal: slices.Collect(maps.Keys(element.Principals)),
-			Action:    []auth.Action{action},
-			Resource:  markPatterns(bucket.Name, element.Resources),
-			Condition: element.Condition,
+		if action != "" {
+			if !slices.Contains(element.actions, action) {
+				continue
+			}
+			element.actions = []auth.Action{action}
 		}
-		if action == "" {
-			selected.Action = slices.Collect(maps.Keys(element.Actions))
-		}
-		selection.statements = append(selection.statements, selected)
+		element.resources = markPatterns(p.bucketName, element.resources)
+		selection.statements = append(selection.statements, element)
 	}
 	if action != "" {
 		selection.AllowedPrefixes = listAllowedPrefixes(selection.statements)
 	}
-	selection.document, err = selection.encodeDocument(selection.statements)
-	return selection, err
+	if !slices.ContainsFunc(selection.statements, func(element policyStatement) bool { return len(element.conditions) > 0 }) {
+		selection.document = selection.resolveConditions(nil)
+	}
+	return selection
 }
 
-func (s *Selection) encodeDocument(statements []selectedStatement) ([]byte, error) {
-	return json.Marshal(map[string]any{"Version": s.version, "Statement": statements})
+// BuildDocument returns the library's policy for one request, which it evaluates with PrepareMatch.
+// It calls describeRequest only if a statement has a condition.
+func (s *Selection) BuildDocument(describeRequest func() *Request) []byte {
+	if s.document != nil {
+		return s.document
+	}
+	return s.resolveConditions(describeRequest())
+}
+
+func (s *Selection) resolveConditions(request *Request) []byte {
+	statements := []resolvedStatement{}
+	for _, element := range s.statements {
+		resolved := resolvedStatement{auth.BucketPolicyAccessTypeAllow, element.principals, element.listActions(request), element.resources}
+		if element.isDeny {
+			resolved.Effect = auth.BucketPolicyAccessTypeDeny
+		}
+		if len(resolved.Action) == len(allActions) {
+			resolved.Action = []auth.Action{auth.AllActions}
+		}
+		if len(resolved.Action) > 0 {
+			statements = append(statements, resolved)
+		}
+	}
+	document, _ := json.Marshal(struct{ Statement []resolvedStatement }{statements}) // It has only strings.
+	return document
+}
+
+// listActions returns the actions of the statement for which all its conditions hold.
+func (s policyStatement) listActions(request *Request) []auth.Action {
+	actions := slices.Clone(s.actions)
+	for _, clause := range s.conditions {
+		// A condition has one result for the actions that define its key, and one for all others.
+		holdsIfDefined := clause.holdsFor(request, s.isDeny)
+		actions = slices.DeleteFunc(actions, func(action auth.Action) bool {
+			if clause.key.isDefinedFor(action) {
+				return !holdsIfDefined
+			}
+			return !clause.holdsIfAbsent
+		})
+	}
+	return actions
 }
 
 // markPatterns returns a Resource for the objects of each pattern, and one for the bucket itself if that matches.
-func markPatterns(bucketName string, patterns auth.Resources) (resources []string) {
-	for pattern := range patterns {
+func markPatterns(bucketName string, patterns []string) (resources []string) {
+	for _, pattern := range patterns {
 		if matchesPattern(pattern, bucketName) {
 			resources = append(resources, auth.ResourceArnPrefix+bucketName)
 		}
 		resources = append(resources, auth.ResourceArnPrefix+bucketName+"/"+patternMarker+pattern)
 	}
 	return resources
+}
+
+// listAllowedPrefixes returns Selection.AllowedPrefixes for the statements of one action.
+func listAllowedPrefixes(statements []policyStatement) (prefixes []string) {
+	for _, element := range statements {
+		if element.isDeny || len(element.conditions) > 0 {
+			return nil
+		}
+		for _, resource := range element.resources {
+			_, pattern, _ := strings.Cut(resource, patternMarker)
+			prefix, isPrefix := strings.CutSuffix(pattern, "*")
+			if isPrefix && strings.Contains(prefix, "/") && !strings.ContainsAny(prefix, "*?") {
+				prefixes = append(prefixes, prefix)
+			}
+		}
+	}
+	return prefixes
 }

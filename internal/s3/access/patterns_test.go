@@ -28,7 +28,7 @@ func checkPattern(t *testing.T, pattern string, keys ...string) {
 	expression := strings.NewReplacer(`\*`, ".*", `\?`, ".").Replace(regexp.QuoteMeta(pattern))
 	reference := regexp.MustCompile(`(?s)^` + expression + `$`)
 	resources := auth.Resources{}
-	for _, resource := range markPatterns("b", auth.Resources{pattern: {}}) {
+	for _, resource := range markPatterns("b", []string{pattern}) {
 		if err := resources.Add(resource); err != nil {
 			t.Fatal(err)
 		}

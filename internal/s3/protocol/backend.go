@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
-	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
@@ -28,24 +26,16 @@ var indexContext = context.Background()
 type objectBackend struct {
 	backend.BackendUnsupported
 	Options
-	buffers          buffer.Pool
-	audit            *audit.Log
-	failureLog       rate.Sometimes
-	selectedPolicies *lru.Cache[policySelector, *access.Selection]
-}
-
-// policySelector needs no invalidation, because the index replaces a bucket's row instead of changing it.
-type policySelector struct {
-	bucket    *index.Bucket
-	accessKey string
-	action    auth.Action
+	buffers     buffer.Pool
+	audit       *audit.Log
+	failureLog  rate.Sometimes
+	policyCache policyCache
 }
 
 func newObjectBackend(options Options) *objectBackend {
-	const maxPolicyCount = 1024
 	b := &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
 	b.audit = audit.NewLog(options.Logger, nil)
-	b.selectedPolicies, _ = lru.New[policySelector, *access.Selection](maxPolicyCount) // It fails only for a size below 1.
+	b.policyCache = newPolicyCache()
 	return b
 }
 

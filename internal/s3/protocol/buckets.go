@@ -104,6 +104,7 @@ func (b *objectBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAcl
 	}
 	b.authorizePlainGet(ctx, bucket)
 	request := getRequest(ctx)
+	hideSubmittedPolicy(request, bucket.Name)
 	return nil, cmp.Or(b.validateExpectedOwner(request), validateConfigurationRead(request), replaceFormFile(request))
 }
 
@@ -115,13 +116,6 @@ func (b *objectBackend) validateExpectedOwner(request *fasthttp.RequestCtx) erro
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	return nil
-}
-
-func (b *objectBackend) PutBucketPolicy(ctx context.Context, name string, policy []byte) error {
-	if feature := access.FindUnsupportedFeature(policy); feature != "" {
-		return newNotImplementedError(feature)
-	}
-	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{Policy: policy})
 }
 
 func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) error {

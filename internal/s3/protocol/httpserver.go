@@ -98,9 +98,13 @@ func (s *Server) Shutdown(timeout time.Duration) error {
 	return s.http.ShutdownWithContext(ctx)
 }
 
-func (s *Server) checkHealth() error {
+// checkHealth answers OPTIONS at once, whatever the state of the database.
+func (s *Server) checkHealth(c fiber.Ctx) error {
 	if s.isDraining.Load() {
 		return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The gateway is shutting down.")
+	}
+	if c.Method() == http.MethodOptions {
+		return nil
 	}
 	return s.backend.Index.CheckHealth(indexContext)
 }

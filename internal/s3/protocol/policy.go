@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"html"
 	"net/http"
 	"regexp"
@@ -9,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3err"
@@ -17,69 +21,144 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// GetBucketPolicy also precedes the authorization of each request, for which the library parses the result anew.
-// It then returns only the requester's statements, so that the grants of other keys cost nothing.
+const (
+	// placeholderPolicy, with a bucket's name, passes the library's validation. Its effect is for IsPublic.
+	placeholderPolicy = `{"Statement":[{"Effect":%q,"Principal":"*","Action":"s3:*","Resource":"arn:aws:s3:::%s"}]}`
+	// maxCachedPolicyCount bounds each cache of policyCache.
+	maxCachedPolicyCount = 1024
+)
+
+type (
+	// isPolicyEvaluatedKey marks a request whose authorization has loaded a policy.
+	isPolicyEvaluatedKey struct{}
+	// submittedPolicyKey stores the body of PutBucketPolicy.
+	submittedPolicyKey struct{}
+)
+
+// policyCache needs no invalidation, because the index replaces a bucket's row instead of changing it.
+type policyCache struct {
+	policies   *lru.Cache[*index.Bucket, *access.Policy]
+	selections *lru.Cache[policySelector, *access.Selection]
+}
+
+type policySelector struct {
+	bucket    *index.Bucket
+	accessKey string
+	action    auth.Action
+}
+
+func newPolicyCache() (cache policyCache) {
+	// lru.New fails only for a size below 1.
+	cache.policies, _ = lru.New[*index.Bucket, *access.Policy](maxCachedPolicyCount)
+	cache.selections, _ = lru.New[policySelector, *access.Selection](maxCachedPolicyCount)
+	return cache
+}
+
+// GetBucketPolicy first serves the authorization of each request, for which the library parses the result anew.
+// It then returns only the statements that apply to the request, so that the grants of other keys cost nothing.
 func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byte, error) {
-	bucket, err := b.findBucket(name)
+	bucket, err := b.findAuthorizingBucket(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	if len(bucket.Policy) == 0 {
 		return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
 	}
-	conditionValues := collectConditionValues(getRequest(ctx))
-	if isPolicyQuery(getRequest(ctx)) {
-		// The library also authorizes this request with the stored policy, whose patterns it could misjudge.
-		if len(conditionValues) > 0 && getAccessKey(ctx) != b.RootAccessKey {
-			return nil, newNotImplementedError("A read of the policy with an asterisk or a non-ASCII character in a condition's value")
+	request := getRequest(ctx)
+	if isPolicyQuery(request) {
+		if getAccessKey(ctx) == b.RootAccessKey || ctx.Value(isPolicyEvaluatedKey{}) != nil {
+			return b.answerPolicyQuery(request, bucket), nil
 		}
-		return bucket.Policy, nil
+		request.SetUserValue(isPolicyEvaluatedKey{}, true)
 	}
-	selection, err := b.selectPolicy(ctx, bucket)
-	if err != nil {
-		return nil, b.convertError(err)
-	}
-	document, err := selection.BuildDocument(conditionValues)
-	return document, b.convertError(err)
+	return b.selectPolicy(ctx, bucket).BuildDocument(func() *access.Request { return b.describeRequest(request) }), nil
 }
 
-func (b *objectBackend) selectPolicy(ctx context.Context, bucket *index.Bucket) (*access.Selection, error) {
+func (b *objectBackend) answerPolicyQuery(request *fasthttp.RequestCtx, bucket *index.Bucket) []byte {
+	switch {
+	case request.QueryArgs().Has("policy"):
+		return bucket.Policy
+	case b.loadPolicy(bucket).IsPublic():
+		return fmt.Appendf(nil, placeholderPolicy, auth.BucketPolicyAccessTypeAllow, bucket.Name)
+	default:
+		return fmt.Appendf(nil, placeholderPolicy, auth.BucketPolicyAccessTypeDeny, bucket.Name)
+	}
+}
+
+// loadPolicy logs a stored policy that PutBucketPolicy would refuse.
+func (b *objectBackend) loadPolicy(bucket *index.Bucket) *access.Policy {
+	if policy, isCached := b.policyCache.policies.Get(bucket); isCached {
+		return policy
+	}
+	policy, err := access.ParsePolicy(bucket.Name, bucket.Policy)
+	if invalid, isInvalid := errors.AsType[s3err.S3Error](cmp.Or(err, b.checkConnectionConditions(policy))); isInvalid {
+		b.Logger.Error("the bucket's policy cannot be evaluated as written, so an affected Deny applies and an affected Allow does not",
+			"bucket", bucket.Name, "error", invalid.BaseError().Description)
+	}
+	b.policyCache.policies.Add(bucket, policy)
+	return policy
+}
+
+// CheckPolicies logs each stored policy that cannot be evaluated as written, before a request needs it.
+func (s *Server) CheckPolicies(ctx context.Context) error {
+	buckets, err := s.backend.Index.ListBuckets(ctx)
+	for _, bucket := range buckets {
+		if len(bucket.Policy) > 0 {
+			s.backend.loadPolicy(bucket)
+		}
+	}
+	return err
+}
+
+func (b *objectBackend) checkConnectionConditions(policy *access.Policy) error {
+	if b.TrustedProxies != nil {
+		return nil
+	}
+	return policy.CheckIndependentOfConnection()
+}
+
+func (b *objectBackend) selectPolicy(ctx context.Context, bucket *index.Bucket) *access.Selection {
 	selector := policySelector{bucket: bucket, accessKey: strings.Clone(getAccessKey(ctx))}
 	if ctx.Value(plainGetKey{}) != nil {
 		selector.action = auth.GetObjectAction
 	}
-	if selection, isCached := b.selectedPolicies.Get(selector); isCached {
-		return selection, nil
+	selection, isCached := b.policyCache.selections.Get(selector)
+	if !isCached {
+		selection = b.loadPolicy(bucket).SelectStatements(selector.accessKey, selector.action)
+		b.policyCache.selections.Add(selector, selection)
 	}
-	selection, err := access.SelectStatements(bucket, selector.accessKey, selector.action)
-	if err != nil {
-		return nil, err
-	}
-	b.selectedPolicies.Add(selector, selection)
-	return selection, nil
-}
-
-// collectConditionValues returns the argument of access.Selection.BuildDocument.
-// The values of the other condition keys are not free text.
-func collectConditionValues(request *fasthttp.RequestCtx) map[string]string {
-	valuesByKey := map[string]string{}
-	for conditionKey, value := range map[string][]byte{
-		"s3:prefix":     request.QueryArgs().Peek("prefix"),
-		"s3:delimiter":  request.QueryArgs().Peek("delimiter"),
-		"aws:referer":   request.Referer(),
-		"aws:useragent": request.UserAgent(),
-	} {
-		if !access.IsComparedCorrectly(value) {
-			valuesByKey[conditionKey] = string(value)
-		}
-	}
-	return valuesByKey
+	return selection
 }
 
 // isPolicyQuery reports whether request needs the policy as it is stored. Such a request accesses no object.
 func isPolicyQuery(request *fasthttp.RequestCtx) bool {
 	query := request.QueryArgs()
-	return (query.Has("policy") || query.Has("policyStatus")) && isBucketGet(request)
+	return (query.Has("policy") || query.Has("policyStatus")) && isBucketGet(request) && !isBucketListing(request)
+}
+
+// hideSubmittedPolicy runs once the body of PutBucketPolicy is verified, and before the library validates it.
+// That validation would refuse valid forms, so it gets a placeholder.
+func hideSubmittedPolicy(request *fasthttp.RequestCtx, bucketName string) {
+	if !request.IsPut() || !request.QueryArgs().Has("policy") {
+		return
+	}
+	if _, key := splitPath(string(request.URI().PathOriginal())); key == "" {
+		request.SetUserValue(submittedPolicyKey{}, string(request.Request.Body()))
+		request.Request.SetBody(fmt.Appendf(nil, placeholderPolicy, auth.BucketPolicyAccessTypeDeny, bucketName))
+	}
+}
+
+func (b *objectBackend) PutBucketPolicy(ctx context.Context, name string, _ []byte) error {
+	submitted, _ := ctx.Value(submittedPolicyKey{}).(string)
+	document := []byte(strings.TrimPrefix(submitted, "\uFEFF"))
+	policy, err := access.Accounts{Index: b.Index, RootAccessKey: b.RootAccessKey}.ValidatePolicy(name, document)
+	if err == nil {
+		err = b.checkConnectionConditions(policy)
+	}
+	if err != nil {
+		return err
+	}
+	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{Policy: document})
 }
 
 // NormalizeObjectKey affects only the evaluation of policies.

@@ -145,7 +145,7 @@ func TestGrantNamesADeletedKeyOfThePolicy(t *testing.T) {
 
 // HeadObject needs the same action as GetObject, and is always authorized by the library.
 func TestPlainGetIsAuthorizedLikeHead(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t, trustProxies())
 	users := []*s3.Client{f.createAccessKey("USER"), f.createAccessKey("OTHER"), f.newClient("USER", "wrong-secret")}
 	buildStatement := func(effect, action, pattern, condition string) string {
 		return `{"Effect": "` + effect + `", "Principal": {"AWS": "USER"}, "Action": "s3:` + action +

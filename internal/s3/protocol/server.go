@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,7 @@ const (
 	HealthPath = "/_health"
 )
 
-// Options configure a Server. All but Domain and TLSConfig are required.
+// Options configure a Server. All but Domain, TrustedProxies and TLSConfig are required.
 type Options struct {
 	Index          *index.Index
 	Extents        *extents.Store
@@ -46,6 +47,9 @@ type Options struct {
 	MaxConnections int
 	// Domain, in lower case, enables addresses of the form BUCKET.DOMAIN.
 	Domain string
+	// TrustedProxies report their clients in X-Forwarded-For and X-Forwarded-Proto, and every other peer is a client.
+	// If it is nil rather than empty, the address and the transport of every client are unknown.
+	TrustedProxies []netip.Prefix
 	// GetReadURLKey returns the key that signs the private URLs of redirects, or "" if there is none.
 	GetReadURLKey func() string
 	TLSConfig     *tls.Config
@@ -149,7 +153,7 @@ func (s *Server) routeRequest(c fiber.Ctx) error {
 	case strings.HasPrefix(path, access.ReadPathPrefix):
 		return s.runOperation(c, "SignedRead", func() error { return s.serveSignedRead(c, path) })
 	case path == HealthPath:
-		return s.runOperation(c, "Health", s.checkHealth)
+		return s.runOperation(c, "Health", func() error { return s.checkHealth(c) })
 	case bucketName != "" && key == "" && uri.QueryArgs().Has("lifecycle") && c.Method() != http.MethodOptions:
 		return s.runOperation(c, "BucketLifecycle", func() error { return s.serveLifecycle(c, bucketName) })
 	}

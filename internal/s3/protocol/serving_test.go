@@ -132,7 +132,8 @@ func TestShortcutLeavesOtherReadsTheirActions(t *testing.T) {
 		f.requireSuccess(f.putPolicy(
 			`{"Effect": "Allow", "Action": "s3:*", ` + scope + `, {"Effect": "Deny", "Action": "s3:` + deniedAction + `", ` + scope))
 		for action, target := range targetsByAction {
-			expectedStatus := map[bool]int{true: http.StatusForbidden, false: http.StatusOK}[action == deniedAction]
+			isDenied := action == deniedAction || action == deniedAction+"Version"
+			expectedStatus := map[bool]int{true: http.StatusForbidden, false: http.StatusOK}[isDenied]
 			actual := f.sendRequest(http.MethodGet, "/videos"+target, "")
 			f.expectEqual("status of "+action+" with a Deny of "+deniedAction, actual.status, expectedStatus)
 		}

@@ -57,11 +57,7 @@ func (b *objectBackend) authorizePlainGet(ctx context.Context, bucket *index.Buc
 	if !isPlainGet || accessKey == "" || accessKey == b.RootAccessKey || len(bucket.Policy) == 0 {
 		return
 	}
-	selection, err := b.selectPolicy(ctx, bucket)
-	if err != nil {
-		return // GetBucketPolicy reports the error.
-	}
-	for _, prefix := range selection.AllowedPrefixes {
+	for _, prefix := range b.selectPolicy(ctx, bucket).AllowedPrefixes {
 		if strings.HasPrefix(resource, prefix) {
 			getRequest(ctx).SetUserValue(string(utils.ContextKeyIsRoot), true)
 		}

@@ -27,7 +27,7 @@ func createTLSConfigs() (serverConfig, clientConfig *tls.Config) {
 func TestObjectsOverTLS(t *testing.T) {
 	serverConfig, clientConfig := createTLSConfigs()
 	t.Parallel()
-	f := startGateway(t, defaultIdleTimeout, func(options *Options) { options.TLSConfig = serverConfig })
+	f := startGateway(t, defaultIdleTimeout, func(options *Options) { options.TLSConfig = serverConfig }, trustProxies())
 	transport := &http.Transport{TLSClientConfig: clientConfig}
 	defer transport.CloseIdleConnections()
 	f.root = s3.New(f.root.Options(), func(options *s3.Options) {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/s3/access"
 )
 
 const (
@@ -37,6 +39,15 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
+// AddressRange is a netip.Prefix that TOML spells as a CIDR range or a single address.
+type AddressRange struct{ netip.Prefix }
+
+// UnmarshalText accepts the forms of a policy's aws:SourceIp.
+func (r *AddressRange) UnmarshalText(text []byte) (err error) {
+	r.Prefix, err = access.ParseAddressRange(strings.TrimSpace(string(text)))
+	return err
+}
+
 // Settings is the content of the configuration file. Load makes its paths relative to that file's directory.
 type Settings struct {
 	// Endpoints are the public URLs of the nodes in the gateway's region.
@@ -54,6 +65,8 @@ type Settings struct {
 	TLSKeyFile           string `toml:"tls_key_file"`
 	// Domain enables virtual-hosted addresses of the form BUCKET.DOMAIN.
 	Domain string `toml:"domain"`
+	// TrustedProxies is nil if the file does not say whether the gateway has proxies.
+	TrustedProxies []AddressRange `toml:"trusted_proxies"`
 	// IsPlaintext permits a ListenAddress other than loopback without TLS.
 	IsPlaintext    bool `toml:"plaintext"`
 	MaxConnections int  `toml:"max_connections"`
@@ -99,6 +112,18 @@ func Load(path string) (*Settings, error) {
 		}
 	}
 	return s, nil
+}
+
+// ListTrustedProxies returns nil only if trusted_proxies is not set.
+func (s *Settings) ListTrustedProxies() []netip.Prefix {
+	if s.TrustedProxies == nil {
+		return nil
+	}
+	proxies := make([]netip.Prefix, len(s.TrustedProxies))
+	for proxyIndex, proxy := range s.TrustedProxies {
+		proxies[proxyIndex] = proxy.Prefix
+	}
+	return proxies
 }
 
 func (s *Settings) validateValues() error {

@@ -1,0 +1,81 @@
+//go:build external
+
+package deploy
+
+import (
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// startS3HAProxy runs deploy/haproxy/s3.cfg before a mock of a gateway, and returns its URL. The proxy expects
+// hostName, and the mock's certificate has example.com. The second server's name is too long for a DNS query.
+func startS3HAProxy(t *testing.T, hostName string, serveRequest http.HandlerFunc) (*testcluster.Cluster, string) {
+	cluster := testcluster.New(t, testcluster.Options{HasTLS: true})
+	gateway := httptest.NewUnstartedServer(serveRequest)
+	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
+	gateway.StartTLS()
+	t.Cleanup(gateway.Close)
+	caPath := filepath.Join(cluster.Directory, "s3-ca.crt")
+	testcluster.Require(t, os.WriteFile(caPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: gateway.Certificate().Raw}), 0o600))
+	site, address := newProxySite(t, cluster), cluster.AllocateAddress()
+	// A change of the user would clear the parent-death signal.
+	// adaptConfiguration refuses "example.com" in lower case, and HAProxy ignores the case.
+	path := site.adaptConfiguration("deploy/haproxy/s3.cfg",
+		"bind :443", "bind "+address, "user haproxy\n    group haproxy", "nbthread 2",
+		"/etc/haproxy/s3.pem", cluster.PrivateCA.ServerPath, "/etc/haproxy/s3-ca.crt", caPath,
+		"verifyhost s3.example.com", "verifyhost "+strings.ToUpper(hostName),
+		"s3-0.example.com:7480", gateway.Listener.Addr().String(), "s3-1.example.com", strings.Repeat("a", 64)+".invalid")
+	return cluster, "https://" + site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
+}
+
+func fetchThroughS3Proxy(cluster *testcluster.Cluster, proxyURL, expected string) error {
+	request, _ := http.NewRequest(http.MethodGet, proxyURL+"/videos/clip", nil) // The URL is valid.
+	request.Header.Set("X-Forwarded-For", "192.0.2.7")
+	request.Header.Set("X-Forwarded-Proto", "http")
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.PrivateCA.NewTLSConfig(), DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(body), expected) {
+		return fmt.Errorf("status=%d body=%q expected=%q readError=%w", response.StatusCode, body, expected, err)
+	}
+	return nil
+}
+
+func TestS3HAProxyVerifiesTheNameOfAGateway(t *testing.T) {
+	cluster, proxyURL := startS3HAProxy(t, "other.invalid", func(_ http.ResponseWriter, request *http.Request) {
+		t.Errorf("a server with another name received path=%s", request.URL.Path)
+	})
+	testcluster.Require(t, fetchThroughS3Proxy(cluster, proxyURL, "503 Service Unavailable"))
+}
+
+func TestS3HAProxyNamesTheClientWhileTheDatabaseIsSilent(t *testing.T) {
+	var timeoutCount atomic.Int32
+	cluster, proxyURL := startS3HAProxy(t, "example.com", func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && request.URL.Path == "/_health" {
+			<-request.Context().Done()
+			timeoutCount.Add(1)
+		}
+		fmt.Fprint(writer, request.Header.Values("X-Forwarded-For"), request.Header.Values("X-Forwarded-Proto"))
+	})
+	testcluster.WaitUntil(t, "a read succeeds after four timeouts of the health check", func() error {
+		if count := timeoutCount.Load(); count < 4 {
+			return fmt.Errorf("timeoutCount=%d", count)
+		}
+		return fetchThroughS3Proxy(cluster, proxyURL, "[127.0.0.1] [https]")
+	})
+}
