@@ -8,13 +8,17 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
 // guidePrologue creates the guide's clip, and uses the gateway itself as the store from which to migrate.
 const guidePrologue = `
 ffmpeg -v error -f lavfi -i testsrc2=duration=6:size=320x240 -c:v libx264 -g 25 -bf 0 -pix_fmt yuv420p clip.mp4
-rclone config create old s3 provider=Other endpoint="$AWS_ENDPOINT_URL" \
-  access_key_id="$AWS_ACCESS_KEY_ID" secret_access_key="$AWS_SECRET_ACCESS_KEY"
+python3() { /usr/bin/python3 "$@"; } # That one has Debian's boto3.
+export OLD_ENDPOINT_URL=$AWS_ENDPOINT_URL
+aws configure --profile old set aws_access_key_id "$AWS_ACCESS_KEY_ID"
+aws configure --profile old set aws_secret_access_key "$AWS_SECRET_ACCESS_KEY"
 `
 
 // guideEpilogue checks what the guide's commands have stored: the bucket public is hot, and library is cold.
@@ -33,14 +37,16 @@ print(sign_read_path(sys.argv[1], 'videos', 'incoming/', 'incoming/42.mp4', 2**3
 test "$(hash_frames "$AWS_ENDPOINT_URL$path")" = "$expected_hash"
 
 list_objects() { rclone lsf --recursive --files-only --format pshm "$1" | sort; }
-test "$(list_objects old:public)" = "$(list_objects coralreel:library)"
-rclone sync --metadata --checksum --verbose old:public coralreel:library 2>&1 | grep 'There was nothing to transfer'
+test "$(list_objects coralreel:public)" = "$(list_objects coralreel:library)"
+rclone copy --metadata --checksum coralreel:public coralreel:library/rclone
+rclone check coralreel:public coralreel:library/rclone
 coralreel-s3 bucket usage s3://videos/ --json | grep '"object_count":1,'
 
 coralreel-s3 key list | grep "$key.*transcoder"
 coralreel-s3 key revoke "$key"
 (! hash_frames "$source_url") 2>&1 | grep 403
 (! aws s3api get-bucket-policy --bucket videos) 2>&1 | grep NoSuchBucketPolicy
+python3 "$TESTDATA/s3guide.py"
 `
 
 func TestS3GuideCommands(t *testing.T) {
@@ -63,6 +69,8 @@ func TestS3GuideCommands(t *testing.T) {
 		"AWS_ACCESS_KEY_ID=" + state.AccessKey,
 		"AWS_SECRET_ACCESS_KEY=" + state.SecretKey,
 		"CORALREEL_S3_CONFIG=" + state.Gateways[0].ConfigFile,
+		"TESTDATA=" + testcluster.GetSourcePath("test/e2e/testdata"),
+		"UPLOAD_CODE=" + regexp.MustCompile("upload = {[^`]*").FindString(string(guide)),
 		"SIGNING_CODE=" + regexp.MustCompile("def sign_read_path[^`]*").FindString(string(guide)),
 	}
 	if output, err := command.CombinedOutput(); err != nil {
