@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/base64"
 	"net/http"
 	"strings"
 
@@ -9,23 +8,10 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-const entityTagDigestBytes = 18
-
-// entityTag is a strong ETag with its quotes. It derives from the ID, so every node and tier agree.
-type entityTag [entityTagDigestBytes/3*4 + 2]byte
-
-func computeEntityTag(id *videoid.ID) entityTag {
-	var tag entityTag
-	rootDigest := id.GetRootDigest()
-	base64.RawURLEncoding.Encode(tag[1:], rootDigest[:entityTagDigestBytes])
-	tag[0], tag[len(tag)-1] = '"', '"'
-	return tag
-}
-
 // planRead evaluates the preconditions and the range in the order of RFC 9110 section 13.2.2.
 // It returns 200 or 206 with the ranges to send, appended to the empty slice ranges; 304; or an error.
 // A video has no Last-Modified, so date preconditions are ignored and a date in If-Range never matches.
-func planRead(ranges []byteRange, request *httpserver.ReadRequest, tag *entityTag, sizeBytes int64) (int, []byteRange, error) {
+func planRead(ranges []byteRange, request *httpserver.ReadRequest, tag *videoid.EntityTag, sizeBytes int64) (int, []byteRange, error) {
 	if request.IfMatch != "" && !containsTag(request.IfMatch, tag, false) {
 		return 0, nil, newRequestError(http.StatusPreconditionFailed, "If-Match does not list the video's ETag %s", string(tag[:]))
 	}
@@ -42,7 +28,7 @@ func planRead(ranges []byteRange, request *httpserver.ReadRequest, tag *entityTa
 
 // containsTag reports whether an If-Match or If-None-Match list matches tag. Splitting at a comma
 // inside another tag cannot produce tag, because both parts then lack a quote.
-func containsTag(list string, tag *entityTag, isWeakComparison bool) bool {
+func containsTag(list string, tag *videoid.EntityTag, isWeakComparison bool) bool {
 	if list == "*" {
 		return true
 	}

@@ -21,7 +21,7 @@ func (server *Server) isHotRead(request *http.Request) bool {
 	if server.options.HasReplica != nil && server.options.HasReplica(id) {
 		return true
 	}
-	tag := computeEntityTag(&id)
+	tag := id.ComputeEntityTag()
 	_, ranges, err := planRead(nil, &httpserver.ReadRequest{Range: request.Header.Get("Range"), IfRange: request.Header.Get("If-Range")}, &tag, id.GetSizeBytes())
 	for _, part := range ranges {
 		for index, lastChunk := part.getChunkIndexes(); index <= lastChunk; index++ {

@@ -21,7 +21,7 @@ func (server *Server) serveReadOnLoop(
 	if request.IsHead || read.authenticateName() != nil {
 		return httpserver.ReadDeclined
 	}
-	read.tag = computeEntityTag(&read.id)
+	read.tag = read.id.ComputeEntityTag()
 	var rangeStorage [1]byteRange
 	status, ranges, err := planRead(rangeStorage[:0], request, &read.tag, read.id.GetSizeBytes())
 	if isRefused := read.refuseIfOverloaded(ranges); isRefused {

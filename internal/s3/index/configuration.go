@@ -101,6 +101,9 @@ func encryptSecrets(request Request, key *journal.Key) Request {
 	return request
 }
 
+// GetCollectionDelay returns the time for which a video outlives its last name.
+func (x *Index) GetCollectionDelay() time.Duration { return x.options.CollectionDelay }
+
 // GetBucket returns a bucket from memory, or ErrNoSuchBucket.
 func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
 	last := x.validation.Load()

@@ -65,8 +65,3 @@ func removeBucketFromLocation(c fiber.Ctx, bucketName string) {
 	}
 	replaceInBody(response, "<Location>"+origin+bucketName+"/", "<Location>"+origin)
 }
-
-// replaceInBody edits the XML that the library has encoded. Text cannot contain a tag, because it is escaped.
-func replaceInBody(response *fasthttp.Response, oldText, newText string) {
-	response.SetBodyRaw(bytes.Replace(response.Body(), []byte(oldText), []byte(newText), 1))
-}

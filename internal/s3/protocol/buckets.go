@@ -105,6 +105,7 @@ func (b *objectBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAcl
 	b.authorizePlainGet(ctx, bucket)
 	request := getRequest(ctx)
 	hideSubmittedPolicy(request, bucket.Name)
+	setVary(request, bucket)
 	return nil, cmp.Or(b.validateExpectedOwner(request), validateConfigurationRead(request), replaceFormFile(request))
 }
 

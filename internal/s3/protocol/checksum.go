@@ -70,15 +70,17 @@ func findDeclaredChecksum(
 // findQueryChecksum returns the first of listQueryChecksums, if any.
 func findQueryChecksum(ctx context.Context) index.Checksum { return cmp.Or(listQueryChecksums(ctx)...) }
 
-// listQueryChecksums returns the checksums in a presigned URL. It ignores that of an empty body, which SDKs add by
-// default because they presign without the body.
+// listQueryChecksums returns the checksums in a presigned URL. It ignores the default checksum of an SDK that has
+// presigned without the body: that of an empty body, as a CRC32 or beside x-amz-sdk-checksum-algorithm.
 func listQueryChecksums(ctx context.Context) (checksums []index.Checksum) {
 	for name, value := range getRequest(ctx).QueryArgs().All() {
 		algorithm, isChecksum := strings.CutPrefix(strings.ToUpper(string(name)), strings.ToUpper(checksumPrefix))
 		if !isChecksum || !slices.Contains(types.ChecksumAlgorithm("").Values(), types.ChecksumAlgorithm(algorithm)) {
 			continue
 		}
-		if emptyChecksum, err := computeChecksum(http.NoBody, algorithm); err == nil && emptyChecksum.Value != string(value) {
+		mayBeDefault := algorithm == string(types.ChecksumAlgorithmCrc32) ||
+			findQueryOption(getRequest(ctx), "x-amz-sdk-checksum-algorithm") != ""
+		if empty, err := computeChecksum(http.NoBody, algorithm); err == nil && (empty.Value != string(value) || !mayBeDefault) {
 			checksums = append(checksums, index.Checksum{Algorithm: algorithm, Value: string(value)})
 		}
 	}
@@ -94,10 +96,17 @@ func computeChecksum(body io.Reader, algorithm string) (index.Checksum, error) {
 	return index.Checksum{Algorithm: algorithm, Type: fullObjectType, Value: utils.Base64SumString(hash.Sum(nil))}, err
 }
 
-// combineChecksums returns the checksum of a multipart object. It is zero if a part has another algorithm.
+// combineChecksums returns the checksum of a multipart object. It is zero if a part has no value for the algorithm,
+// which only those of release 0.5.0 can lack.
 func combineChecksums(algorithm, checksumType string, parts []index.Part) (index.Checksum, error) {
-	if slices.ContainsFunc(parts, func(part index.Part) bool { return part.Checksum.Algorithm != algorithm }) {
-		return index.Checksum{}, nil
+	parts = slices.Clone(parts)
+	for partIndex, part := range parts {
+		if part.DefaultChecksum != "" {
+			parts[partIndex].Checksum = index.Checksum{Algorithm: defaultAlgorithm, Value: part.DefaultChecksum}
+		}
+		if parts[partIndex].Checksum.Algorithm != algorithm {
+			return index.Checksum{}, nil
+		}
 	}
 	combineValues := concatenateCRCs
 	if checksumType == compositeType {

@@ -18,13 +18,14 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// maxCopyAttempts bounds the attempts to copy a source that is overwritten meanwhile.
+// maxCopyAttempts bounds the attempts of a copy that depends on the version of a source which is overwritten meanwhile.
 const maxCopyAttempts = 4
 
 // copySource is the object that x-amz-copy-source names.
 type copySource struct {
 	*index.Object
-	name index.CopySource
+	name          index.CopySource
+	hasConditions bool
 }
 
 func (b *objectBackend) findCopySource(
@@ -52,7 +53,8 @@ func (b *objectBackend) findCopySource(
 	if err != nil {
 		return copySource{}, b.convertError(err)
 	}
-	source := copySource{object, index.CopySource{Bucket: bucket, Key: key, Version: object.Version}}
+	name := index.CopySource{Bucket: bucket, Key: key, Version: object.Version}
+	source := copySource{object, name, conditions != backend.PreConditions{}}
 	return source, backend.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions)
 }
 
@@ -120,18 +122,33 @@ func (b *objectBackend) attemptCopy(
 		Condition: condition,
 		Source:    &source.name,
 	}
+	if !source.hasConditions && input.ChecksumAlgorithm == "" {
+		// Nothing depends on this version of the source, so the writer copies the current one.
+		put.Source.Version = 0
+		if input.MetadataDirective != types.MetadataDirectiveReplace {
+			put.Object.Headers = nil
+		}
+	}
 	result, err := b.submitRequest(ctx, index.Request{PutObject: put})
 	if err != nil {
 		return nil, err
 	}
-	if object.StorageClass == coldStorageClass {
-		b.Extents.DemoteVideos(source.Extents)
+	copied := result.Copy
+	if copied.StorageClass == coldStorageClass {
+		b.demoteCopy(put.Bucket, put.Key, copied.Version)
 	}
 	output := &s3response.CopyObjectResult{
-		ETag: &object.ETag, LastModified: &result.ModifiedAt, ChecksumType: types.ChecksumType(object.Checksum.Type),
+		ETag: &copied.ETag, LastModified: &result.ModifiedAt, ChecksumType: types.ChecksumType(copied.Checksum.Type),
 	}
-	setChecksum(output, object.Checksum)
+	setChecksum(output, copied.Checksum)
 	return output, nil
+}
+
+// demoteCopy leaves the extents to the tiering policy if it cannot find that version of the key.
+func (b *objectBackend) demoteCopy(bucketName, key string, version int64) {
+	if object, err := b.Index.Lookup(indexContext, bucketName, key); err == nil && object.Version == version {
+		b.Extents.DemoteVideos(object.Extents)
+	}
 }
 
 // deriveCopy returns the row of a copy, without extents. It reads the source only to compute another kind of checksum.

@@ -51,6 +51,9 @@ func (b *objectBackend) selectRange(read objectRead) (selected selection, err er
 	}
 	preconditions := read.preconditions
 	preconditions.IfMatch = findInETagList(preconditions.IfMatch, selected.ETag, "")
+	if listsVideoETag(read.preconditions.IfMatch, selected.Object) {
+		preconditions.IfMatch = backend.TrimEtag(&selected.ETag)
+	}
 	preconditions.IfNoneMatch = findInETagList(preconditions.IfNoneMatch, selected.ETag, "W/")
 	if err := backend.EvaluatePreconditions(selected.ETag, selected.ModifiedAt, preconditions); err != nil {
 		return selected, err
@@ -262,18 +265,22 @@ func describeObjectParts(object *index.Object, input *s3.GetObjectAttributesInpu
 		MaxParts:         int(*input.MaxParts),
 		PartsCount:       new(int32(len(object.Parts))),
 	}
-	for _, part := range object.Parts {
-		if part.Number <= marker {
+	for partIndex, part := range object.Parts {
+		number := partIndex + 1 // As in selectPart, the gaps between the upload's numbers are closed.
+		if number <= marker {
 			continue
 		}
 		if len(page.Parts) == page.MaxParts {
 			page.IsTruncated = true
 			break
 		}
-		entry := types.ObjectPart{PartNumber: new(int32(part.Number)), Size: &part.SizeBytes}
+		entry := types.ObjectPart{PartNumber: new(int32(number)), Size: &part.SizeBytes}
 		setChecksum(&entry, index.Checksum{Algorithm: object.Checksum.Algorithm, Value: part.Checksum})
 		page.Parts = append(page.Parts, entry)
-		page.NextPartNumberMarker = part.Number
+		page.NextPartNumberMarker = number
+	}
+	if !page.IsTruncated {
+		page.NextPartNumberMarker = 0
 	}
 	return page, nil
 }

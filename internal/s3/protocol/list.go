@@ -3,6 +3,9 @@ package protocol
 import (
 	"context"
 	"encoding/base64"
+	"encoding/xml"
+	"slices"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -22,6 +25,36 @@ func buildListQuery(prefix, delimiter, after *string, limit *int32) index.ListQu
 	}
 }
 
+// readLimitedPage returns a page with fewer elements if the XML of the requested one could exceed maxResponseBytes.
+// Only keys with many escaped characters can. With encoding-type=url, a byte becomes at most three, which always fits.
+func readLimitedPage[T any](
+	list func(context.Context, string, index.ListQuery) (index.Page[T], error), bucketName string, query index.ListQuery,
+) (index.Page[T], error) {
+	const (
+		maxEscapeBytes = len("&amp;")
+		// maxMarkupBytes bounds an element apart from its key.
+		maxMarkupBytes = 1 << 10
+		// maxElementsBytes leaves room for the prefix and the markers.
+		maxElementsBytes = maxResponseBytes - 128<<10
+	)
+	page, err := list(indexContext, bucketName, query)
+	keys := slices.Clone(page.CommonPrefixes)
+	for _, entry := range page.Entries {
+		keys = append(keys, entry.Key)
+	}
+	text := strings.Join(keys, "")
+	maxTextBytes := maxElementsBytes - len(keys)*maxMarkupBytes
+	if err != nil || len(text)*maxEscapeBytes <= maxTextBytes {
+		return page, err
+	}
+	var escaped strings.Builder
+	if _ = xml.EscapeText(&escaped, []byte(text)); escaped.Len() <= maxTextBytes { // A Builder never fails.
+		return page, nil
+	}
+	query.Limit = maxElementsBytes / (index.MaxKeyBytes*maxEscapeBytes + maxMarkupBytes)
+	return list(indexContext, bucketName, query)
+}
+
 func (b *objectBackend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (
 	s3response.ListObjectsResult, error,
 ) {
@@ -36,7 +69,7 @@ func (b *objectBackend) listPage(ctx context.Context, form *operation, input *s3
 		return s3response.ListObjectsResult{}, err
 	}
 	query := buildListQuery(input.Prefix, input.Delimiter, input.Marker, input.MaxKeys)
-	page, err := b.Index.List(indexContext, *input.Bucket, query)
+	page, err := readLimitedPage(b.Index.List, *input.Bucket, query)
 	output := s3response.ListObjectsResult{
 		Name:        input.Bucket,
 		Prefix:      &query.Prefix,

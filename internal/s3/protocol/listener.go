@@ -39,7 +39,7 @@ func (l timeoutListener) Accept() (net.Conn, error) {
 	return &timeoutConnection{Conn: connection, idleTimeout: l.idleTimeout}, nil
 }
 
-// timeoutConnection fails a read that gets no byte, and a write that sends none, within idleTimeout.
+// timeoutConnection fails a read that gets no byte, and a write whose client acknowledges none, within idleTimeout.
 // An explicit read deadline takes precedence.
 type timeoutConnection struct {
 	net.Conn
@@ -107,9 +107,14 @@ func (c *timeoutConnection) Write(data []byte) (int, error) {
 	return c.writeBytes(data)
 }
 
+// writeBytes measures progress by the client's acknowledgements. A write is no measure, because Linux resumes it only
+// once a third of the send buffer is free, which takes a slow viewer longer than idleTimeout.
 func (c *timeoutConnection) writeBytes(data []byte) (totalBytes int, err error) {
+	const checksPerTimeout = 16
+	var progressAt time.Time
+	acknowledgedBytes := int64(-1)
 	for {
-		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout)); err != nil {
+		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout / checksPerTimeout)); err != nil {
 			return totalBytes, err
 		}
 		byteCount, err := c.copyBytes(data[totalBytes:])
@@ -117,7 +122,9 @@ func (c *timeoutConnection) writeBytes(data []byte) (totalBytes int, err error) 
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return totalBytes, err
 		}
-		if byteCount == 0 {
+		if currentBytes := c.getAcknowledgedBytes(); currentBytes != acknowledgedBytes {
+			acknowledgedBytes, progressAt = currentBytes, time.Now()
+		} else if time.Since(progressAt) >= c.idleTimeout {
 			c.discardUnsentAtClose()
 			return totalBytes, err
 		}

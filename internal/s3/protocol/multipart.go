@@ -53,16 +53,30 @@ func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3respo
 	}, err
 }
 
-// findActiveUpload returns an upload that is not completed, unless the request has an unsupported option.
+// findActiveUpload returns an upload that is not completed, unless the request has an option that would be ignored.
+// Clients repeat the options of CreateMultipartUpload in the later requests.
 func (b *objectBackend) findActiveUpload(ctx context.Context, name index.UploadName) (*index.Upload, error) {
-	if _, err := parseWriteOptions(ctx, name.Key, nil); err != nil {
+	metadata, metadataErr := utils.GetUserMetaData(&getRequest(ctx).Request.Header)
+	options, optionsErr := parseWriteOptions(ctx, name.Key, metadata)
+	if err := cmp.Or(metadataErr, optionsErr); err != nil {
 		return nil, err
 	}
 	upload, err := b.Index.GetUpload(indexContext, name)
 	if errors.Is(err, index.ErrNoSuchUpload) || err == nil && upload.Completion != nil {
 		err = s3err.GetNoSuchUploadErr(name.UploadID)
 	}
-	return upload, b.convertError(err)
+	if err != nil {
+		return nil, b.convertError(err)
+	}
+	if options.hasStorageClass && options.storageClass != upload.StorageClass {
+		return nil, newNotImplementedError("Another storage class than that of CreateMultipartUpload")
+	}
+	for name, value := range options.metadata {
+		if stored, isStored := upload.Metadata[name]; !isStored || stored != value {
+			return nil, newNotImplementedError("Other metadata than that of CreateMultipartUpload")
+		}
+	}
+	return upload, nil
 }
 
 func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
@@ -103,10 +117,17 @@ func (b *objectBackend) storePart(ctx context.Context, name index.UploadName, up
 	body io.Reader, declared index.Checksum,
 ) (index.Part, error) {
 	declared.Algorithm = cmp.Or(declared.Algorithm, upload.Checksum.Algorithm)
-	part, err := b.storeBody(body, declared, upload.StorageClass)
+	// Without an algorithm of the upload, the object gets the default one, whichever the client chooses for a part.
+	defaultHashType := utils.HashTypeNone
+	if upload.Checksum.Algorithm == "" && cmp.Or(declared.Algorithm, defaultAlgorithm) != defaultAlgorithm {
+		defaultHashType = getHashType(defaultAlgorithm)
+	}
+	hashedBody, _ := utils.NewHashReader(body, "", defaultHashType) // It fails only for an unknown type.
+	part, err := b.storeBody(hashedBody, declared, upload.StorageClass)
 	if err != nil {
 		return index.Part{}, err
 	}
+	part.DefaultChecksum = hashedBody.Sum()
 	part.Number = int(number)
 	result, err := b.submitRequest(ctx,
 		index.Request{PutPart: &index.PutPart{UploadName: name, Part: part}},
@@ -175,7 +196,10 @@ func (b *objectBackend) ListParts(
 			setChecksum(&entry, part.Checksum)
 		}
 		output.Parts = append(output.Parts, entry)
-		output.NextPartNumberMarker = part.Number
+		marker = part.Number
+	}
+	if isTruncated { // Otherwise correctLastPage removes the element.
+		output.NextPartNumberMarker = marker
 	}
 	return output, b.convertError(err)
 }
@@ -188,7 +212,7 @@ func (b *objectBackend) ListMultipartUploads(ctx context.Context, input *s3.List
 	}
 	query := buildListQuery(input.Prefix, input.Delimiter, input.KeyMarker, input.MaxUploads)
 	query.AfterUploadID = aws.ToString(input.UploadIdMarker)
-	page, err := b.Index.ListUploads(indexContext, *input.Bucket, query)
+	page, err := readLimitedPage(b.Index.ListUploads, *input.Bucket, query)
 	output := s3response.ListMultipartUploadsResult{
 		Bucket: *input.Bucket, Prefix: query.Prefix, Delimiter: query.Delimiter, MaxUploads: query.Limit,
 		KeyMarker: query.After, UploadIDMarker: query.AfterUploadID,

@@ -5,9 +5,11 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3err"
 )
 
 // operation lists what the gateway applies in one S3 operation. The library ignores everything else, even a
@@ -161,6 +163,12 @@ func (o *operation) validateRequest(ctx context.Context) error {
 	if err := o.validateHeader(&request.Request.Header); err != nil {
 		return err
 	}
+	if err := validatePartNumber(request); err != nil || o.isRead {
+		return err
+	}
+	if err := validateSingleValues(request); err != nil {
+		return err
+	}
 	if o.schema == nil || request.IsDelete() {
 		return nil
 	}
@@ -192,8 +200,23 @@ func (o *operation) validateHeader(header *fasthttp.RequestHeader) error {
 		case o.isRead:
 		case len(value) > 0 && (o.ignoresOption(lowerName) || o.ignoresCondition(lowerName)):
 			return newNotImplementedError("This " + string(header.Method()) + " with " + string(name))
-		case !isOptionAllowed(lowerName, string(value)), strings.HasSuffix(lowerName, "if-match") && len(bytes.Trim(value, `"`)) == 0:
+		case !isOptionAllowed(lowerName, string(value)), requiresValue(lowerName) && len(bytes.Trim(value, `"`)) == 0:
 			return newNotImplementedError("This value of " + string(name))
+		}
+	}
+	return nil
+}
+
+// requiresValue reports whether the library would drop an empty header that protects the object, or supplies its bytes.
+func requiresValue(lowerName string) bool {
+	return strings.HasSuffix(lowerName, "if-match") || lowerName == "x-amz-copy-source"
+}
+
+// validatePartNumber refuses a number that the library has truncated to 32 bits.
+func validatePartNumber(request *fasthttp.RequestCtx) error {
+	if value := request.QueryArgs().Peek("partNumber"); len(value) > 0 {
+		if _, err := strconv.ParseInt(string(value), 10, 32); err != nil {
+			return s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, string(value))
 		}
 	}
 	return nil

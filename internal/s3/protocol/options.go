@@ -83,8 +83,9 @@ func findQueryOption(request *fasthttp.RequestCtx, name string) string {
 
 // writeOptions are the options of a write that the library does not pass on from every source.
 type writeOptions struct {
-	storageClass string
-	metadata     map[string]string
+	storageClass    string
+	hasStorageClass bool
+	metadata        map[string]string
 }
 
 // parseWriteOptions refuses every option that the gateway would not apply. metadata is what the library has parsed.
@@ -94,8 +95,11 @@ func parseWriteOptions(ctx context.Context, key string, metadata map[string]stri
 		switch {
 		case !isOptionAllowed(name, value):
 			return writeOptions{}, newNotImplementedError("This value of " + name)
-		case name == storageClassOption && strings.EqualFold(value, coldStorageClass):
-			options.storageClass = coldStorageClass
+		case name == storageClassOption && value != "":
+			options.hasStorageClass = true
+			if strings.EqualFold(value, coldStorageClass) {
+				options.storageClass = coldStorageClass
+			}
 		case strings.HasPrefix(name, metadataPrefix):
 			options.metadata[name[len(metadataPrefix):]] = value
 		}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/versity/versitygw/backend"
+
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -30,7 +32,8 @@ func (b *objectBackend) findRedirect(
 		return ""
 	}
 	// A node has another ETag, so it would fail a condition on that of the object.
-	if read.preconditions.IfMatch != nil || read.ifRange == object.ETag {
+	ifMatch := read.preconditions.IfMatch
+	if ifMatch != nil && !listsVideoETag(ifMatch, object) || read.ifRange == object.ETag {
 		return ""
 	}
 	mediaType, isExpressible := findMediaType(object.Headers)
@@ -48,6 +51,23 @@ func (b *objectBackend) findRedirect(
 	}
 	token := readurl.EncodeToken(key, readurl.Grant{ID: id, ExpiresAt: expiresAt, MediaType: mediaType})
 	return baseURL + readurl.PathPrefix + token + url.PathEscape(filepath.Ext(read.key))
+}
+
+// listsVideoETag reports whether list has the ETag with which a node answers a redirected read of object.
+func listsVideoETag(list *string, object *index.Object) bool {
+	if list == nil || len(object.Extents) != 1 {
+		return false
+	}
+	id, err := videoid.Parse(object.Extents[0].VideoID)
+	tag := id.ComputeEntityTag()
+	return err == nil && backend.AreEtagsSame(*findInETagList(list, string(tag[:]), ""), string(tag[:]))
+}
+
+// limitRedirectExpiry returns the time until which a cache may keep a redirect. After an overwrite, its target lasts
+// only for the collection delay, half of which is left for the download.
+func (b *objectBackend) limitRedirectExpiry(bucket *index.Bucket, expiresAt time.Time) time.Time {
+	lifetime := b.Index.GetCollectionDelay()/2 - time.Duration(bucket.StaleSeconds)*time.Second
+	return time.Now().Add(min(lifetime, time.Until(expiresAt)))
 }
 
 // restrictsCaching reports whether object allows less than the Cache-Control of a node: public, and by default for

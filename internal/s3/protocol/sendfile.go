@@ -73,7 +73,11 @@ func (c *timeoutConnection) releasePages() {
 func (c *timeoutConnection) getAcknowledgedBytes() int64 {
 	sentBytes := c.sentBytes.Load()
 	queuedBytes := 0
-	if socket, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+	connection, isSocket := c.Conn.(syscall.Conn)
+	if !isSocket {
+		return sentBytes
+	}
+	if socket, err := connection.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) {
 			queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
 		})

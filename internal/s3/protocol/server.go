@@ -113,6 +113,7 @@ func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
 	}
 	app := getApp(api)
 	addGetObjectShortcut(app)
+	s.replaceDeleteObjectsRoute(app, api.Router.Ctrl.DeleteObjects, root)
 	s.router.Store(&router{root, app.Handler()})
 	return app, nil
 }
@@ -120,6 +121,7 @@ func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
 // serveRequest wraps every request. The body of a download is sent after it returns.
 func (s *Server) serveRequest(c fiber.Ctx) error {
 	startedAt := time.Now()
+	joinListHeaders(&c.Request().Header)
 	wrapRawBody(c.RequestCtx())
 	hostBucket := findHostBucket(c.RequestCtx(), s.backend.Domain)
 	if hostBucket != "" {
@@ -130,6 +132,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 		removeBucketFromLocation(c, hostBucket)
 	}
 	reportStalledBody(c.RequestCtx())
+	correctLastPage(c)
 	decodeDeniedResources(c.RequestCtx())
 	header := &c.Response().Header
 	header.Set("X-Content-Type-Options", "nosniff")

@@ -64,6 +64,7 @@ func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access
 		if location := s.backend.findRedirect(bucket, read, selected.Object, signedPath.ExpiresAt); location != "" {
 			c.Status(http.StatusTemporaryRedirect)
 			c.Set("Location", location)
+			signedPath.ExpiresAt = s.backend.limitRedirectExpiry(bucket, signedPath.ExpiresAt)
 			setCacheControl(c, signedPath, selected.Object)
 			if bucket.RedirectURL == RedirectToNodes {
 				c.Set(cacheControlHeader, "no-store") // The node may fail.
