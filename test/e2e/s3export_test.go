@@ -40,6 +40,7 @@ func TestS3IndexIsRebuiltFromAnExport(t *testing.T) {
 	target.runDev("up", "--detach")
 	target.requireRevisions(map[string]int{"kept": 1})
 	target.waitUntil(func() error { return putRevision(t.Context(), target.newS3Client(0), "new", 1) })
+	target.runS3Command("collection", "resume")
 	report := target.runFsck("--delete-orphans")
 	target.expect(report.ObjectCount == 2 && len(target.listExtentIDs()) == 2, "report=%+v", report)
 }

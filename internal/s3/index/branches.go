@@ -53,11 +53,23 @@ func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, un
 		}
 	}
 	if len(skippedIDs) > 0 {
-		isSkipped := func(video journal.Video) bool { return skippedIDs[video.ID] }
-		return s.readBranchEnds(ctx, slices.DeleteFunc(slices.Clone(videos), isSkipped), until)
+		return s.readBranchEnds(ctx, s.listRemainingSegments(ctx, videos, skippedIDs), until)
 	}
 	ends.branches = journal.RemoveCoveredBranches(ends.branches)
 	return ends, nil
+}
+
+// listRemainingSegments returns the segments among videos that are neither skipped nor deleted. Collection deletes
+// many at once, and readBranchEnds would find one per round trip.
+func (s *storage) listRemainingSegments(ctx context.Context, videos []journal.Video, skippedIDs videoIDSet) []journal.Video {
+	segments := slices.DeleteFunc(slices.Clone(videos), func(video journal.Video) bool { return video.Kind != journal.KindSegment })
+	segmentIDs := journal.Replay{Segments: segments}.ListSegmentIDs()
+	for segmentIndex, err := range checkVideos(ctx, segmentIDs, s.store.Stat) {
+		if errors.Is(err, client.ErrDeleted) {
+			skippedIDs[segmentIDs[segmentIndex]] = true
+		}
+	}
+	return slices.DeleteFunc(segments, func(segment journal.Video) bool { return skippedIDs[segment.ID] })
 }
 
 // listUncoveredChanges returns the branches with a change that own neither has nor supersedes.
