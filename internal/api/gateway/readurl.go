@@ -59,7 +59,8 @@ func (server *Server) buildGrant(parameters readURLRequest) (readurl.Grant, erro
 			"body must have an id, and at most one of expires_in_seconds and expires_at")
 	}
 	id, idErr := server.authenticateID([]byte(strings.TrimSpace(parameters.ID)))
-	grant := readurl.Grant{ID: id, ExpiresAt: expiresAt, MediaType: id.GetMediaType()}
+	// The response reports whole seconds.
+	grant := readurl.Grant{ID: id, ExpiresAt: expiresAt.Truncate(time.Second), MediaType: id.GetMediaType()}
 	return grant, cmp.Or(validateURLLifetime(lifetimeSeconds), idErr)
 }
 

@@ -61,6 +61,27 @@ func TestPrivateURLReadsWithoutRevealingTheID(t *testing.T) {
 	}
 }
 
+func TestPrivateURLEndsAtItsReportedExpiry(t *testing.T) {
+	fixture := startFixture(t, Options{GetReadURLKeys: getTestReadURLKeys})
+	path, _ := fixture.addVideo(1000)
+	fractionalExpiry := time.Now().Add(time.Hour).Truncate(time.Second).Add(900 * time.Millisecond).Format(time.RFC3339Nano)
+	for _, fields := range []string{`, "expires_in_seconds": 600`, fmt.Sprintf(`, "expires_at": %q`, fractionalExpiry)} {
+		created := fixture.requestReadURL(path, fields)
+		var result struct {
+			URL       string
+			ExpiresAt time.Time `json:"expires_at"`
+		}
+		if err := json.Unmarshal(created.body, &result); err != nil {
+			t.Fatal(err)
+		}
+		grant, err := readurl.DecodeToken(getTestReadURLKeys(), []byte(strings.TrimPrefix(result.URL, readurl.PathPrefix)))
+		repeated := fixture.requestReadURL(path, fmt.Sprintf(`, "expires_at": %q`, result.ExpiresAt.Format(time.RFC3339)))
+		if err != nil || grant.ExpiresAt.After(result.ExpiresAt) || !bytes.Equal(repeated.body, created.body) {
+			t.Errorf("expiresAt=%v err=%v created=%s repeated=%s", grant.ExpiresAt, err, created.body, repeated.body)
+		}
+	}
+}
+
 func TestPrivateURLIsRefused(t *testing.T) {
 	fixture := startFixture(t, Options{GetReadURLKeys: getTestReadURLKeys})
 	path, _ := fixture.addVideo(1000)

@@ -32,6 +32,7 @@ const PathPrefix = "/v1/private/"
 
 const (
 	routeBytes      = 5
+	routeBitMask    = 0b1100_0000
 	expiryOffset    = videoid.EncodedBytes
 	mediaTypeOffset = expiryOffset + 8
 	plaintextBytes  = mediaTypeOffset + 1
@@ -49,15 +50,20 @@ type Grant struct {
 	MediaType videoid.MediaType
 }
 
-// EncodeToken returns the text form of grant.
+// EncodeToken returns the text form of grant, which then expires 3 ms earlier on average.
+//
+// A proxy routes by 7 characters, which end with two bits of the HMAC. The token has the latest expiry
+// at which those equal the bits of the ID, so that it reaches the node which caches the video.
 func EncodeToken(key string, grant Grant) string {
-	plaintext := binary.BigEndian.AppendUint64(slices.Clone(grant.ID[:]), uint64(grant.ExpiresAt.UnixMilli()))
-	plaintext = append(plaintext, byte(grant.MediaType))
-	keys := deriveKeys(key)
-	mac := keys.computeMAC(plaintext)
-	return base64.RawURLEncoding.EncodeToString(
-		slices.Concat(plaintext[:routeBytes], mac, keys.applyKeyStream(mac, plaintext)),
-	)
+	keys, plaintext := deriveKeys(key), make([]byte, plaintextBytes)
+	copy(plaintext, grant.ID[:])
+	plaintext[mediaTypeOffset] = byte(grant.MediaType)
+	for expiryMillis := grant.ExpiresAt.UnixMilli(); ; expiryMillis-- {
+		binary.BigEndian.PutUint64(plaintext[expiryOffset:], uint64(expiryMillis))
+		if mac := keys.computeMAC(plaintext); (mac[0]^grant.ID[routeBytes])&routeBitMask == 0 {
+			return base64.RawURLEncoding.EncodeToString(slices.Concat(plaintext[:routeBytes], mac, keys.applyKeyStream(mac, plaintext)))
+		}
+	}
 }
 
 // DecodeToken returns the grant of a token under any of keys. It checks neither the expiry nor the MAC of the ID.

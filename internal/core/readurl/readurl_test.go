@@ -20,7 +20,8 @@ func newTestGrant() Grant {
 func TestTokenHidesAllButTheGroup(t *testing.T) {
 	grant := newTestGrant()
 	text := EncodeToken("current", grant)
-	if actual, err := DecodeToken([]string{"next", "current"}, []byte(text)); err != nil || actual != grant {
+	actual, err := DecodeToken([]string{"next", "current"}, []byte(text))
+	if err != nil || actual.ID != grant.ID || actual.MediaType != grant.MediaType || EncodeToken("current", actual) != text {
 		t.Fatalf("actual=%v expected=%v err=%v", actual, grant, err)
 	}
 	token, _ := base64.RawURLEncoding.DecodeString(text)
@@ -40,6 +41,19 @@ func TestTokenHidesAllButTheGroup(t *testing.T) {
 		edited[bitIndex/8] ^= 1 << (bitIndex % 8)
 		if _, err := DecodeToken([]string{"current"}, base64.RawURLEncoding.AppendEncode(nil, edited)); err == nil {
 			t.Errorf("a token with bitIndex=%d inverted is valid", bitIndex)
+		}
+	}
+}
+
+func TestTokenHasTheRouteOfItsID(t *testing.T) {
+	const routeLength = 7 // The characters by which the proxies route.
+	for seed := range 1000 {
+		id, _ := videotest.GenerateVideo(uint64(seed), uint32(seed), 1)
+		expiresAt := time.Unix(1_800_000_000+int64(seed), 0)
+		text := EncodeToken("key", Grant{ID: id, ExpiresAt: expiresAt})
+		actual, err := DecodeToken([]string{"key"}, []byte(text))
+		if lead := expiresAt.Sub(actual.ExpiresAt); err != nil || lead < 0 || lead > 50*time.Millisecond || text[:routeLength] != id.String()[:routeLength] {
+			t.Fatalf("token=%.7s id=%.7s lead=%v err=%v", text, id, lead, err)
 		}
 	}
 }
