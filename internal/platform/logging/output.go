@@ -3,13 +3,18 @@ package logging
 import (
 	"context"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // NewLogger returns a logger that writes text lines of at least minLevel to output. An audit line has its own limit
 // in the queue, and its call waits until it has left the process, so that neither other lines nor a crash lose it.
+//
+// It makes the process ignore SIGPIPE, with which the runtime would end it once the reader of standard error has exited.
 func NewLogger(output *fsutil.LogWriter, minLevel slog.Level) *slog.Logger {
+	signal.Ignore(syscall.SIGPIPE)
 	return slog.New(outputHandler{
 		Handler:      slog.NewTextHandler(output, &slog.HandlerOptions{Level: minLevel}),
 		auditHandler: slog.NewTextHandler(priorityWriter{output}, &slog.HandlerOptions{ReplaceAttr: renameAuditLevel}),

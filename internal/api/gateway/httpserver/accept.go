@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/congestion"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -37,8 +37,8 @@ func (server *Server) Serve(listener net.Listener) error {
 	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, scanInterval, server.scanConnections) })
 	backlogTimer := time.AfterFunc(math.MaxInt64, func() { setBacklogLength(listener, maxBacklogLength) })
 	defer backlogTimer.Stop()
-	wrappedListener := congestion.WrapListener(listener)
-	for isFailing := false; ; {
+	wrappedListener := httputil.RetryAccepts(congestion.WrapListener(listener), server.options.Logger)
+	for {
 		accepted, err := wrappedListener.Accept()
 		switch {
 		case err == nil:
@@ -47,15 +47,9 @@ func (server *Server) Serve(listener net.Listener) error {
 			server.loops.YieldToLoops() // A busy loop gets a time slice for each handshake.
 		case server.isShuttingDown.Load():
 			return nil
-		case !isTemporary(err):
-			return fmt.Errorf("accept HTTP connection: address=%s: %w", listener.Addr(), err)
 		default:
-			if !isFailing {
-				server.options.Logger.Warn("cannot accept HTTP connections; retrying", "error", err)
-			}
-			time.Sleep(acceptRetryDelay)
+			return fmt.Errorf("accept HTTP connection: address=%s: %w", listener.Addr(), err)
 		}
-		isFailing = err != nil
 	}
 }
 
@@ -81,12 +75,6 @@ func setBacklogLength(listener net.Listener, length int) {
 			_ = raw.Control(func(descriptor uintptr) { _ = unix.Listen(int(descriptor), length) })
 		}
 	}
-}
-
-// isTemporary recognizes errors such as the exhaustion of file descriptors.
-func isTemporary(err error) bool {
-	var classified interface{ Temporary() bool }
-	return errors.As(err, &classified) && classified.Temporary()
 }
 
 func (server *Server) addListener(listener net.Listener) (isAdded bool, err error) {

@@ -119,7 +119,7 @@ func New(options Options) *Server {
 	}
 	if options.TLSConfig != nil {
 		options.TLSConfig = options.TLSConfig.Clone()
-		options.TLSConfig.NextProtos = []string{"http/1.1"}
+		options.TLSConfig.NextProtos = []string{"http/1.1", "http/1.0"}
 		options.TLSConfig.DynamicRecordSizingDisabled = true // Small first records only help a browser to render a page.
 	}
 	server := &Server{options: options, startedAt: time.Now(), connections: map[*connection]struct{}{}}
