@@ -86,7 +86,7 @@ func (e *StatusError) isRetryable() bool {
 		e.StatusCode == http.StatusRequestTimeout || e.StatusCode == http.StatusTooManyRequests
 }
 
-func readStatusError(endpoint string, response *http.Response, body io.Reader) error {
+func readStatusError(endpoint, method string, response *http.Response, body io.Reader) error {
 	// A proxy's error page is not a problem document; Detail then stays empty.
 	var details httputil.Problem
 	content, _ := io.ReadAll(io.LimitReader(body, maxProblemBytes))
@@ -98,7 +98,9 @@ func readStatusError(endpoint string, response *http.Response, body io.Reader) e
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"), time.Now()),
 	}
 	// A node, net/http and nginx all name the protocol when their TLS port gets a plain request.
-	if response.StatusCode == http.StatusBadRequest && response.TLS == nil && bytes.Contains(content, []byte("HTTPS")) {
+	// The response to a HEAD has no body for that, but the request has nothing else that could be malformed.
+	if response.StatusCode == http.StatusBadRequest && response.TLS == nil &&
+		(method == http.MethodHead || bytes.Contains(content, []byte("HTTPS"))) {
 		return schemeError{statusError}
 	}
 	return statusError

@@ -139,7 +139,7 @@ func (a *attempt) sendRequest(r request) error {
 	a.endpoint.health.respondedAt.Store(new(time.Now()))
 	a.client.roundTrip.addSample(time.Since(startTime))
 	if a.response.StatusCode/100 != 2 {
-		return readStatusError(a.endpoint.baseURL, a.response, a)
+		return readStatusError(a.endpoint.baseURL, r.method, a.response, a)
 	}
 	return nil
 }

@@ -33,6 +33,9 @@ func TestWrongSchemeUsesNoAttempt(t *testing.T) {
 		if err := newTestClient(t, endpoints, Options{RootCAs: rootCAs, MaxAttempts: 1}).Delete(t.Context(), id.String()); err != nil {
 			t.Fatal(err)
 		}
+		if _, err := newTestClient(t, endpoints, Options{RootCAs: rootCAs, MaxAttempts: 1}).Stat(t.Context(), id.String()); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 
