@@ -9,9 +9,10 @@
 set -o pipefail
 export CORALREEL_CA_FILE="$PWD/deployment/authority/ca.crt"
 
-# read_admin_token exports the first admin token as CORALREEL_TOKEN.
+# read_admin_token exports the first admin token as CORALREEL_TOKEN. Like a node, it skips comments, spaces and a byte order mark.
 read_admin_token() {
-	CORALREEL_TOKEN=$(head -1 deployment/authority/admin.tokens) && export CORALREEL_TOKEN
+	CORALREEL_TOKEN=$(LC_ALL=C tr -d ' \t\357\273\277' <deployment/authority/admin.tokens | tr '\r' '\n' | sed -n '/^[^#]/p' | sed -n 1p) &&
+		[ -n "$CORALREEL_TOKEN" ] && export CORALREEL_TOKEN
 }
 
 # get_name HOST [ROLE] prints the name of the node, or of the process of ROLE, whose directory has HOST in its file "host".

@@ -28,7 +28,7 @@ func newInitCommand(flags *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "init",
 		Short:   "Create the index, names.key and root.secret",
-		Example: `  coralreel-s3 init --config s3.toml --token "$(head -n 1 deployment/authority/admin.tokens)"`,
+		Example: `  coralreel-s3 init --config s3.toml --token "$(grep -m1 '^[^#]' deployment/authority/admin.tokens)"`,
 		Args:    cobra.NoArgs,
 	}
 	flags.requireAdminToken(command)

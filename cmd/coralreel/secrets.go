@@ -45,7 +45,7 @@ The cluster key never changes, because every video ID depends on it.`
 	for _, step := range []rotationStep{
 		{"renew", "Give every process a new key and certificate", nil, ""},
 		{"add-tokens", "Generate a new token of each kind and name, and keep the old ones valid", (*secrets.Authority).AddTokens,
-			"Then give each client the first token of its name in authority/*.tokens, or else the first line,\n" +
+			"Then give each client the first token of its name in authority/*.tokens, or else the first without a name,\n" +
 				"and run 'coralreel secrets retire-tokens'."},
 		{"retire-tokens", "Invalidate all but the newest token of each kind and name", (*secrets.Authority).RetireTokens, ""},
 		{"rotate-read-url-keys", "Sign private URLs with the next key, and invalidate the oldest one",

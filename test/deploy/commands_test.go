@@ -60,12 +60,13 @@ func readCommandBlocks(t *testing.T, path, firstHeading, nextHeading string) (bl
 // createOperatorDirectory returns a directory with a deployment of the host "a", and the stubs in bin.
 func createOperatorDirectory(t *testing.T) string {
 	directory := t.TempDir()
-	for _, path := range []string{"bin", "recovered", "deployment/nodes/a", "deployment/controllers/a-controller"} {
+	for _, path := range []string{"bin", "recovered", "deployment/authority", "deployment/nodes/a", "deployment/controllers/a-controller"} {
 		testcluster.Require(t, os.MkdirAll(filepath.Join(directory, path), 0o700))
 	}
 	for _, name := range strings.Fields("coralreel ssh rsync systemctl journalctl dpkg gpg tar rm cp mkdir cat head cmp date sleep") {
 		testcluster.Require(t, os.WriteFile(filepath.Join(directory, "bin", name), []byte(stubProgram), 0o700))
 	}
+	testcluster.Require(t, os.WriteFile(filepath.Join(directory, "deployment/authority/admin.tokens"), []byte("token\n"), 0o600))
 	return directory
 }
 
@@ -94,6 +95,19 @@ func TestFunctionsPassAddressesToSSHAndNamesToTheCLI(t *testing.T) {
 			if err != nil || !strings.Contains(strings.Join(calls, ""), expectedText) {
 				t.Errorf("calls=%q lack expectedText=%q: err=%v output=%s", calls, expectedText, err, output)
 			}
+		}
+	}
+}
+
+func TestAdminTokenIsTheFirstLineThatANodeAccepts(t *testing.T) {
+	directory := createOperatorDirectory(t)
+	script := readSourceFile(t, "deploy/operator.sh") + "read_admin_token && printenv CORALREEL_TOKEN"
+	for text, expected := range map[string]string{
+		"first": "first\n", "# name: operations\nfirst\nsecond\n": "first\n", "\uFEFF\r\n  # a comment\r\n\tfirst \r\n": "first\n", "# no token\n": "",
+	} {
+		testcluster.Require(t, os.WriteFile(filepath.Join(directory, "deployment/authority/admin.tokens"), []byte(text), 0o600))
+		if _, output, err := runCommandBlock(directory, script, ""); string(output) != expected || (err == nil) != (expected != "") {
+			t.Errorf("text=%q output=%q expected=%q err=%v", text, output, expected, err)
 		}
 	}
 }

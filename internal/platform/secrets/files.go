@@ -30,7 +30,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -49,7 +48,6 @@ const (
 	keyFile           = "process.key"
 
 	clusterKeyBytes = 32
-	minTokenLength  = 16
 )
 
 // The files that an S3 gateway needs.
@@ -64,13 +62,6 @@ var (
 	optionalFiles = []string{deleteTokensFile, GatewayTokensFile, ReadURLKeysFile}
 )
 
-var (
-	// tokenPattern is the b64token of RFC 6750. It excludes quotes, NAME=TOKEN and unexpanded variables.
-	tokenPattern = regexp.MustCompile(`^[\w.~+/-]+=*$`)
-	// emptyAssignmentPattern matches a line such as ADMIN_TOKEN=, which tokenPattern takes for padded Base64.
-	emptyAssignmentPattern = regexp.MustCompile(`^[A-Z\d]+(_[A-Z\d]+)+=$`)
-)
-
 // sharedSecrets are the files that the authority and every process have in common.
 type sharedSecrets struct {
 	caCertificatePEM []byte
@@ -79,6 +70,8 @@ type sharedSecrets struct {
 	tokens map[string][]string
 	// tokenNames has the name of each token that has one.
 	tokenNames map[string]string
+	// comments has the tokenFile.comments of each file.
+	comments map[string]map[string]string
 }
 
 func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
@@ -90,38 +83,27 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 	}
 	shared.tokens = map[string][]string{}
 	shared.tokenNames = map[string]string{}
+	shared.comments = map[string]map[string]string{}
 	for _, name := range slices.Concat(tokenFiles, []string{ReadURLKeysFile}) {
-		tokens, tokenNames, err := readNamedTokens(filepath.Join(directory, name))
+		parsed, err := readTokenFile(filepath.Join(directory, name))
 		if errors.Is(err, fs.ErrNotExist) && slices.Contains(optionalFiles, name) {
 			continue
 		}
 		if err != nil {
 			return sharedSecrets{}, err
 		}
-		shared.tokens[name] = tokens
-		maps.Copy(shared.tokenNames, tokenNames)
+		shared.tokens[name], shared.comments[name] = parsed.tokens, parsed.comments
+		maps.Copy(shared.tokenNames, parsed.names)
 	}
 	return shared, nil
 }
 
+// encodeFiles omits the operator's comments, which may hold former tokens.
 func (shared sharedSecrets) encodeFiles() []file {
+	shared.comments = nil
 	return append(shared.encodeTokenFiles(shared.tokens),
 		file{caCertificateFile, shared.caCertificatePEM},
 		file{clusterKeyFile, []byte(hex.EncodeToString(shared.clusterKey) + "\n")})
-}
-
-func (shared sharedSecrets) encodeTokenFiles(tokens map[string][]string) (files []file) {
-	for _, name := range slices.Sorted(maps.Keys(tokens)) {
-		var contents []byte
-		for _, token := range tokens[name] {
-			if tokenName := shared.tokenNames[token]; tokenName != "" {
-				contents = fmt.Appendln(contents, nameCommentPrefix+tokenName)
-			}
-			contents = fmt.Appendln(contents, token)
-		}
-		files = append(files, file{name, contents})
-	}
-	return files
 }
 
 // readTextFile drops the byte order mark that some editors add, and ends every line with LF.
@@ -142,46 +124,6 @@ func readClusterKey(directory string) ([]byte, error) {
 		return nil, fmt.Errorf("parse cluster key: path=%q: expected %d hexadecimal digits", path, 2*clusterKeyBytes)
 	}
 	return key, nil
-}
-
-// ReadTokens returns the tokens of a file, at least one. It ignores blank lines, surrounding spaces and lines that start with '#'.
-func ReadTokens(path string) ([]string, error) {
-	tokens, _, err := readNamedTokens(path)
-	return tokens, err
-}
-
-// readNamedTokens is ReadTokens, and also returns the name of each token that has one.
-func readNamedTokens(path string) (tokens []string, tokenNames map[string]string, err error) {
-	contents, err := readTextFile(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	tokenNames = map[string]string{}
-	nextName := ""
-	for lineIndex, line := range strings.Split(string(contents), "\n") {
-		token := strings.TrimSpace(line)
-		if token == "" {
-			continue
-		}
-		name := nextName
-		nextName = parseNameComment(token)
-		if token[0] == '#' {
-			continue
-		}
-		if len(token) < minTokenLength || !tokenPattern.MatchString(token) || emptyAssignmentPattern.MatchString(token) {
-			return nil, nil, fmt.Errorf("parse tokens: path=%q line=%d: a token has at least %d characters and no spaces, "+
-				"quotes or NAME= prefix: use only letters, digits, -._~+/ and trailing =",
-				path, lineIndex+1, minTokenLength)
-		}
-		tokens = append(tokens, token)
-		if name != "" {
-			tokenNames[token] = name
-		}
-	}
-	if len(tokens) == 0 {
-		return nil, nil, fmt.Errorf("parse tokens: path=%q: the file has no token", path)
-	}
-	return tokens, tokenNames, nil
 }
 
 type file struct {

@@ -8,28 +8,28 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
-
-// A line "# name: NAME" names the token on the next line. It is a comment to release 0.4.0, so one file serves both releases.
-const nameCommentPrefix = "# name: "
-
-const tokenNameSyntax = `[\pL\pN][\pL\pN ._@+/-]{0,63}`
 
 var (
-	tokenNamePattern   = regexp.MustCompile(`^` + tokenNameSyntax + `$`)
-	nameCommentPattern = regexp.MustCompile(`(?i)^#\s*name\s*:\s*(` + tokenNameSyntax + `)$`)
+	tokenNamePattern = regexp.MustCompile(`^[^\pC\p{Zl}\p{Zp}\x{FFFD}]{1,64}$`)
+	// defaultNamePattern matches the TokenDescription.Name of a token without a name.
+	defaultNamePattern = regexp.MustCompile(`^(admin|upload|delete|gateway):[\da-f]{8}$`)
 )
 
-// parseNameComment returns the name in a trimmed line, in lower case, or "" if the line is anything else.
-func parseNameComment(line string) string {
-	match := nameCommentPattern.FindStringSubmatch(line)
-	if match == nil {
-		return ""
-	}
-	return normalizeName(match[1])
+func normalizeName(name string) string {
+	isPadding := func(character rune) bool { return unicode.IsSpace(character) || character == '"' || character == '\'' }
+	return norm.NFC.String(strings.ToLower(norm.NFC.String(strings.TrimFunc(name, isPadding))))
 }
 
-func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+func validateName(name string) error {
+	if !tokenNamePattern.MatchString(name) || defaultNamePattern.MatchString(name) {
+		return fmt.Errorf("name=%.80q must have 1 to 64 printable characters, and not the form KIND:DIGEST of a token without a name", name)
+	}
+	return nil
+}
 
 func getTokenKind(fileName string) string { return strings.TrimSuffix(fileName, ".tokens") }
 
@@ -75,11 +75,11 @@ func (authority *Authority) ListTokens() (descriptions []TokenDescription) {
 func (authority *Authority) IssueToken(kind, name string) (token string, err error) {
 	fileName := normalizeName(kind) + ".tokens"
 	name = normalizeName(name)
-	switch {
+	switch err := validateName(name); {
 	case !slices.Contains(tokenFiles, fileName):
 		return "", fmt.Errorf("kind=%q is not admin, upload, delete or gateway", kind)
-	case !tokenNamePattern.MatchString(name):
-		return "", fmt.Errorf("name=%.80q must start with a letter or digit, and have at most 64 letters, digits, spaces and ._@+/-", name)
+	case err != nil:
+		return "", err
 	case slices.Contains(authority.ListTokens(), TokenDescription{Name: name, Kind: getTokenKind(fileName)}):
 		return "", fmt.Errorf("%s already has a token with name=%q", fileName, name)
 	}
