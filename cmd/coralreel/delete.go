@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,9 +34,9 @@ func newDeleteCommand() *cobra.Command {
 connected nodes stop serving the videos within 5 s. Deleting a video again also
 succeeds. It needs a delete or admin token, whose name the nodes' audit lines record.
 
-The argument - reads one ID or URL per line from stdin. If one is malformed, nothing
-is deleted. The same holds if one belongs to the S3 gateway: delete its object through
-S3 instead.`,
+The argument - reads one ID or URL per line from stdin, and skips lines that start
+with #. If one is malformed, nothing is deleted. The same holds if one belongs to the
+S3 gateway: delete its object through S3 instead.`,
 		Example: `  coralreel delete "$ID"
   coralreel delete --json - < takedowns.txt`,
 		Args: cobra.MinimumNArgs(1),
@@ -108,6 +109,9 @@ func collectVideoIDs(arguments []string, input io.Reader) (ids []string, err err
 			return nil, err
 		}
 	}
+	if len(ids) == 0 {
+		return nil, newUsageError("stdin has no ID, so nothing was deleted")
+	}
 	return ids, nil
 }
 
@@ -116,15 +120,16 @@ func appendVideoID(ids []string, text string) ([]string, error) {
 	return append(ids, video.ID), err
 }
 
+// appendInputIDs ignores blank lines, comments and the quotes around an ID.
 func appendInputIDs(ids []string, input io.Reader) (_ []string, err error) {
-	lines := bufio.NewScanner(input)
+	lines := bufio.NewScanner(textinput.NewReader(input))
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
 		text := textinput.TrimText(lines.Text())
-		if text == "" {
+		if text == "" || text[0] == '#' {
 			continue
 		}
-		ids, err = appendVideoID(ids, text)
+		ids, err = appendVideoID(ids, strings.Trim(text, `"'`))
 		if err != nil {
 			return nil, fmt.Errorf("line %d of stdin: %w", lineNumber, err)
 		}

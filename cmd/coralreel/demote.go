@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -31,7 +33,7 @@ the pin and released some replicas: the error says so. It needs the admin token.
 	}
 	flags := addClientFlags(command)
 	keepsPins := command.Flags().Bool("keep-pins", false,
-		"skip pinned videos and keep the heat; this also works before an upgrade is finalized")
+		"skip pinned and deleted videos, and keep the heat; this also works before an upgrade is finalized")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ids, err := parseVideoIDs(arguments)
 		if err != nil {
@@ -39,11 +41,19 @@ the pin and released some replicas: the error says so. It needs the admin token.
 		}
 		demoteVideo := (*admin.Client).Demote
 		if *keepsPins {
-			demoteVideo = (*admin.Client).Release
+			demoteVideo = releaseVideo
 		}
 		return runTierChanges(command, flags, ids, "demotions", demoteVideo)
 	}
 	return command
+}
+
+// releaseVideo succeeds for a video that was deleted since it was listed, which needs no space either.
+func releaseVideo(cluster *admin.Client, ctx context.Context, id videoid.ID) error { //nolint:revive // It has the type of a method expression.
+	if err := cluster.Release(ctx, id); !errors.Is(err, client.ErrDeleted) {
+		return err
+	}
+	return nil
 }
 
 // computeTierChangeConcurrency overlaps the round trips between regions, of which a change takes four to seven. It

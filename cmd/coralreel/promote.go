@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 func newPromoteCommand() *cobra.Command {
@@ -30,7 +31,7 @@ It needs the admin token.`,
 	var regions []string
 	var duration time.Duration
 	command.Flags().StringSliceVar(&regions, "region", nil, "`REGION` that gets replicas (repeatable or comma-separated; default: all)")
-	command.Flags().DurationVar(&duration, "for", 0, "how long to keep the replicas (default: heat.half_life)")
+	command.Flags().Var((*config.DurationFlag)(&duration), "for", "how long to keep the replicas (default: heat.half_life)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		durationText := ""
 		if command.Flags().Changed("for") {

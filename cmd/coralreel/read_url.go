@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 func newReadURLCommand() *cobra.Command {
@@ -16,7 +18,8 @@ expires. Neither it nor its responses reveal the ID. It needs the upload token.`
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addClientFlags(command)
-	lifetime := command.Flags().Duration("expires-in", 15*time.Minute, "lifetime of the URL, from 1s to 168h")
+	lifetime := 15 * time.Minute
+	command.Flags().Var((*config.DurationFlag)(&lifetime), "expires-in", "lifetime of the URL, from 1s to 7d")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		video, err := parseVideoArgument(arguments[0])
 		if err != nil {
@@ -27,7 +30,7 @@ expires. Neither it nor its responses reveal the ID. It needs the upload token.`
 			return err
 		}
 		defer cluster.Close()
-		created, err := cluster.CreateReadURL(command.Context(), video.ID, *lifetime)
+		created, err := cluster.CreateReadURL(command.Context(), video.ID, lifetime)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -118,7 +119,7 @@ func fetchRouteTable(ctx context.Context, endpoints []string) (table routing.Tab
 	return table, errors.Join(failures...)
 }
 
-// writeChangedFiles replaces each file atomically, and keeps its permissions and any symbolic link to it.
+// writeChangedFiles replaces each file atomically, and keeps its owner, its permissions and any symbolic link to it.
 func writeChangedFiles(files []proxyFile) ([]string, error) {
 	changedPaths := []string{}
 	for _, file := range files {
@@ -129,10 +130,30 @@ func writeChangedFiles(files []proxyFile) ([]string, error) {
 		if err != nil {
 			path = file.path // It is new.
 		}
-		if err := renameio.WriteFile(path, []byte(file.content), 0o644, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		if err := replaceOwnedFile(path, file.content); err != nil {
 			return nil, err
 		}
 		changedPaths = append(changedPaths, file.path)
 	}
 	return changedPaths, nil
+}
+
+func replaceOwnedFile(path, content string) (err error) {
+	pending, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o644), renameio.WithExistingPermissions(),
+		renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pending.Cleanup()) }()
+	var previous syscall.Stat_t
+	if syscall.Stat(path, &previous) == nil {
+		// With another group, the proxy could lose its access to the file.
+		if err := pending.Chown(int(previous.Uid), int(previous.Gid)); err != nil {
+			return fmt.Errorf("keep the owner of %q, uid=%d gid=%d: %w", path, previous.Uid, previous.Gid, err)
+		}
+	}
+	if _, err := pending.WriteString(content); err != nil {
+		return err
+	}
+	return pending.CloseAtomicallyReplace()
 }

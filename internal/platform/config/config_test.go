@@ -113,6 +113,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{override: "repair.bytes_per_second=100Mb/s", expectedText: "bytes per second"},
 		{override: "repair.bytes_per_second=1GB/min", expectedText: "100MB/s"},
 		{override: "cache.memory_bytes=-1", expectedText: "cache.memory_bytes"},
+		{override: "cache.memory_bytes=4", expectedText: "without a unit"},
 		{override: "cache.memory_bytes=1,5GiB", expectedText: "without commas"},
 		{override: "cache.memory_bytes=9EiB", expectedText: "expected a size from"},
 		{override: "upload.max_bytes=2GiB", expectedText: "to 1.0 GiB"},

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -29,6 +30,27 @@ func parseDuration(text string) (time.Duration, error) {
 		return strconv.FormatFloat(24*dayCount, 'f', -1, 64) + "h"
 	}))
 }
+
+// DurationFlag is a command-line flag with the syntax of a setting's duration.
+type DurationFlag time.Duration
+
+// Set implements pflag.Value.
+func (flag *DurationFlag) Set(text string) error {
+	duration, err := newDurationParser(math.MinInt64)(strings.TrimSpace(text))
+	*flag = DurationFlag(duration)
+	return err
+}
+
+// String implements pflag.Value. The help omits a default of "0".
+func (flag *DurationFlag) String() string {
+	if *flag == 0 {
+		return "0"
+	}
+	return time.Duration(*flag).String()
+}
+
+// Type implements pflag.Value.
+func (*DurationFlag) Type() string { return "duration" }
 
 func newDurationParser(minimum time.Duration) func(string) (time.Duration, error) {
 	return func(text string) (time.Duration, error) {

@@ -165,6 +165,16 @@ func parseRate(text string) (int64, error) {
 	return newSizeParser(1, math.MaxInt64)(size)
 }
 
+// parseCacheSize refuses a size that holds no video, which is probably a number whose unit was omitted.
+func parseCacheSize(text string) (int64, error) {
+	const minCacheBytes = 4 << 10
+	sizeBytes, err := newSizeParser(0, math.MaxInt64)(text)
+	if sizeBytes > 0 && sizeBytes < minCacheBytes {
+		return 0, errors.New(`expected 0 or at least 4 KiB; a number without a unit, unlike "4GiB", counts bytes`)
+	}
+	return sizeBytes, err
+}
+
 func newSizeParser(minimumBytes, maximumBytes int64) func(string) (int64, error) {
 	return func(text string) (int64, error) {
 		// humanize drops commas, which would read the decimal "1,5GiB" as 15 GiB.

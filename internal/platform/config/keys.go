@@ -42,7 +42,7 @@ func (c *Config) getFields() map[string]field {
 		"controller.metrics_listen_address": bindField(&c.Controller.MetricsListenAddress, parseListenAddress),
 		"heat.max_storage_ratio":            bindNumber(&c.Heat.MaxStorageRatio, parseStorageRatio),
 		"heat.half_life":                    bindField(&c.Heat.HalfLife, newDurationParser(time.Millisecond)),
-		KeyCacheMemoryBytes:                 bindField(&c.Cache.MemoryBytes, newSizeParser(0, math.MaxInt64)),
+		KeyCacheMemoryBytes:                 bindField(&c.Cache.MemoryBytes, parseCacheSize),
 		KeyRepairDelay:                      bindField(&c.Repair.Delay, newDurationParser(time.Millisecond)),
 		KeyRepairRate:                       bindField(&c.Repair.BytesPerSecond, parseRate),
 		KeyScrubInterval:                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
