@@ -166,7 +166,7 @@ func printFirstStart(output io.Writer, topology provision.Topology, outputDirect
 		fmt.Fprintf(output, "\nFor each region, permit formatting for an hour, and apply its manifests:\n"+
 			"  kubectl --namespace NAMESPACE create configmap coralreel-format-permit --from-literal=until=%s\n"+
 			"  kubectl apply --server-side -k %s\n",
-			time.Now().Add(time.Hour).UTC().Format(time.RFC3339), quoteShellWord(provision.GetKubernetesDirectory(outputDirectory, "REGION")))
+			formatPermit(time.Now()), quoteShellWord(provision.GetKubernetesDirectory(outputDirectory, "REGION")))
 		return
 	}
 	fmt.Fprintln(output, "\nCopy each directory to its machine and run there, with --initialize on the first start only:")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -35,7 +36,7 @@ func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage strin
 	command.Flags().BoolVar(&flags.format.Replace, "replace", false, replaceUsage)
 	command.Flags().BoolVar(&flags.format.FormatOnly, "format-only", false, "exit after --initialize, --replace or --format-permit has formatted")
 	command.Flags().StringVar(&flags.permitPath, "format-permit", "",
-		"for every start: until the RFC 3339 time in `FILE`, at most 24h ahead, format empty directories as lost disks")
+		"for every start: format empty directories as lost disks between the RFC 3339 times ISSUED/EXPIRY in `FILE`, until the next boot")
 	command.Flags().BoolVar(&flags.isCheck, "check", false,
 		"only check the configuration and the files that it names; the process may be running")
 	return flags
@@ -91,7 +92,8 @@ func (flags *processFlags) applyFormatPermit(logger *slog.Logger) {
 	if flags.permitPath == "" {
 		return
 	}
-	if err := checkFormatPermit(flags.permitPath, time.Now()); err != nil {
+	bootTime, err := getBootTime()
+	if err := cmp.Or(err, checkFormatPermit(flags.permitPath, time.Now(), bootTime)); err != nil {
 		logger.Info("an empty directory is not formatted, because --format-permit names no valid permit", "reason", err)
 		return
 	}
