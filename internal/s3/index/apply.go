@@ -87,14 +87,8 @@ func decodeExtents(storedRow row) ([]Extent, error) {
 // changed row, unless previousRows has it.
 func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
 	var rowKeys []string
-	var deletedKeys, rowValues []any
 	for _, changedRow := range changes.Rows {
 		rowKeys = append(rowKeys, changedRow.Key)
-		if changedRow.isPresent() {
-			rowValues = append(rowValues, []byte(changedRow.Key), changedRow.Summary, changedRow.Content)
-		} else {
-			deletedKeys = append(deletedKeys, []byte(changedRow.Key))
-		}
 	}
 	if err := loadRows(ctx, q, rowKeys, previousRows); err != nil {
 		return err
@@ -103,12 +97,7 @@ func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previ
 	if err != nil {
 		return err
 	}
-	if err := sqldb.QueryKeys(ctx, q, "DELETE FROM s3_rows WHERE row_key %s", deletedKeys, nil); err != nil {
-		return err
-	}
-	const upsertRows = `INSERT INTO s3_rows %s
-		ON CONFLICT (row_key) DO UPDATE SET summary = excluded.summary, content = excluded.content`
-	if err := sqldb.InsertTuples(ctx, q, upsertRows, 3, rowValues); err != nil {
+	if err := writeRows(ctx, q, changes.Rows); err != nil {
 		return err
 	}
 	return applyCounterDeltas(ctx, q, deltas)
@@ -118,7 +107,8 @@ func applyCounterDeltas(ctx context.Context, q sqldb.Querier, deltas counterDelt
 	nowMillis := time.Now().UnixMilli()
 	var videoValues, usageValues []any
 	for _, videoID := range slices.Sorted(maps.Keys(deltas.referenceCounts)) {
-		videoValues = append(videoValues, encodeVideoID(videoID), deltas.referenceCounts[videoID], nowMillis)
+		delta := deltas.referenceCounts[videoID] * referenceCountUnit
+		videoValues = append(videoValues, encodeVideoID(videoID), delta, nowMillis)
 	}
 	const upsertVideos = `INSERT INTO s3_videos %s ON CONFLICT (video_id) DO UPDATE SET
 		reference_count = s3_videos.reference_count + excluded.reference_count, changed_at = excluded.changed_at`

@@ -17,9 +17,8 @@ func testVersion2Journal(t testing.TB, f *fixture) {
 	checkStoredJournal(t, f, "testdata/journal-v2.txt")
 }
 
-// checkStoredJournal rebuilds the journal at path, which has an ID and a video in base64 on each line.
-// Every later release must pass this check with the same files.
-func checkStoredJournal(t testing.TB, f *fixture, path string) {
+// loadStore returns a store with the videos of a file that has an ID and a video in base64 on each line.
+func loadStore(t testing.TB, path string) *indextest.Store {
 	lines, err := os.ReadFile(path)
 	requireSuccess(t, err)
 	store := indextest.NewStore()
@@ -29,7 +28,13 @@ func checkStoredJournal(t testing.TB, f *fixture, path string) {
 		requireSuccess(t, err)
 		store.ImportVideo(videoID, video)
 	}
-	options := buildOptions(f.createDatabase(t), store)
+	return store
+}
+
+// checkStoredJournal rebuilds the journal at path.
+// Every later release must pass this check with the same files.
+func checkStoredJournal(t testing.TB, f *fixture, path string) {
+	options := buildOptions(f.createDatabase(t), loadStore(t, path))
 	// The files have no extents.
 	report, err := Rebuild(t.Context(), options, RebuildOptions{AllowsMissingExtents: true})
 	requireSuccess(t, err)

@@ -79,23 +79,6 @@ func (x *Index) readPrimaryRow(ctx context.Context, rowKey string) (row, rowVers
 	return storedRow, version, cmp.Or(err, polled.version.checkSuccessor(version))
 }
 
-// readVersionedRow reads a row and the head in one statement, and so from one snapshot.
-func readVersionedRow(
-	ctx context.Context, q sqldb.Querier, rowKey string, timeout time.Duration,
-) (row, rowVersion, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	const statement = "SELECT " + rowVersionColumns + ", summary, content FROM s3_head LEFT JOIN s3_rows ON row_key = ?"
-	storedRow := row{Key: rowKey}
-	var version rowVersion
-	hasHead, err := sqldb.QueryRow(ctx, q, statement, []any{[]byte(rowKey)},
-		&version.serverID, &version.databaseID, &version.sequence, &storedRow.Summary, &storedRow.Content)
-	if err == nil && !hasHead {
-		err = ErrNotInitialized
-	}
-	return storedRow, version, err
-}
-
 // standby is a read-only replica of the database.
 type standby struct {
 	database sqldb.Database

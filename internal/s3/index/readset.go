@@ -5,6 +5,8 @@ type readSet struct {
 	rowKeys []string
 	// partPrefixes select all parts of an upload.
 	partPrefixes []string
+	// sourceKeys are those of rowKeys whose extents a copy references again.
+	sourceKeys []string
 }
 
 // addRequest adds the rows of request. The rows within a bucket are added only if findBucketID returns
@@ -24,7 +26,9 @@ func (s *readSet) addRequest(request Request, findBucketID func(name string) int
 	case request.PutObject != nil:
 		s.addObject(addBucket(request.PutObject.Bucket), request.PutObject.Key)
 		if source := request.PutObject.Source; source != nil {
-			s.addObject(addBucket(source.Bucket), source.Key)
+			bucketID := addBucket(source.Bucket)
+			s.addObject(bucketID, source.Key)
+			s.sourceKeys = append(s.sourceKeys, encodeObjectKey(bucketID, source.Key))
 		}
 	case request.DeleteObjects != nil:
 		bucketID := addBucket(request.DeleteObjects.Bucket)

@@ -35,7 +35,7 @@ func readCounters(t testing.TB, database sqldb.Database) counterDeltas {
 	dump := dumpTables(t, database, "s3_videos", "s3_usage")
 	for values := dump["s3_videos"]; len(values) > 0; values = values[columnCounts["s3_videos"]:] {
 		if count := values[1].(int64); count != 0 {
-			counters.referenceCounts[videoid.ID(values[0].([]byte)).String()] = count
+			counters.referenceCounts[videoid.ID(values[0].([]byte)).String()] = count / referenceCountUnit
 		}
 	}
 	for values := dump["s3_usage"]; len(values) > 0; values = values[columnCounts["s3_usage"]:] {

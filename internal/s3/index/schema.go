@@ -4,22 +4,25 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-const schemaVersion = 1
+const schemaVersion = 2
+
+type tableDefinition struct{ name, modifier, columns string }
 
 // tableDefinitions are in PostgreSQL's dialect. README.md describes each table.
-var tableDefinitions = []struct{ name, modifier, columns string }{
+var tableDefinitions = []tableDefinition{
 	{name: "s3_schema", columns: "version BIGINT NOT NULL, key_fingerprint BYTEA NOT NULL"},
 	{name: "s3_head", columns: `singleton BIGINT PRIMARY KEY, database_id BIGINT NOT NULL, sequence BIGINT NOT NULL,
 		state BYTEA NOT NULL, writer_id BIGINT NOT NULL DEFAULT 0, renewal_count BIGINT NOT NULL DEFAULT 0,
 		is_stale BOOLEAN NOT NULL DEFAULT FALSE, collection_paused_until BIGINT NOT NULL DEFAULT 0,
 		expired_at BIGINT NOT NULL DEFAULT 0`},
-	{name: "s3_rows", columns: "row_key BYTEA PRIMARY KEY, summary BYTEA NOT NULL, content BYTEA"},
+	{name: "s3_rows", columns: "row_key BYTEA PRIMARY KEY, checksums BYTEA NOT NULL, summary BYTEA NOT NULL, content BYTEA"},
 	{name: "s3_videos", columns: "video_id BYTEA PRIMARY KEY, reference_count BIGINT NOT NULL, changed_at BIGINT NOT NULL"},
 	{name: "s3_usage", columns: `bucket_id BIGINT PRIMARY KEY, object_count BIGINT NOT NULL,
 		object_bytes BIGINT NOT NULL, part_count BIGINT NOT NULL, part_bytes BIGINT NOT NULL`},
@@ -37,13 +40,24 @@ var sqliteDialect = strings.NewReplacer("BYTEA", "BLOB", "UNLOGGED", "")
 func replaceSchema(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
 	var statements []string
 	for _, table := range tableDefinitions {
-		statements = append(statements,
-			"DROP TABLE IF EXISTS "+table.name,
-			fmt.Sprintf("CREATE %s TABLE %s (%s)", table.modifier, table.name, table.columns))
+		statements = append(statements, "DROP TABLE IF EXISTS "+table.name, buildCreateStatement(table.name))
 	}
 	statements = append(statements,
 		"CREATE INDEX s3_request_order ON s3_requests (forwarded_at)",
 		"CREATE INDEX s3_garbage ON s3_videos (changed_at) WHERE reference_count = 0")
+	if err := executeDefinitions(ctx, q, statements); err != nil {
+		return err
+	}
+	return insertSchemaVersion(ctx, q, key)
+}
+
+func buildCreateStatement(tableName string) string {
+	table := tableDefinitions[slices.IndexFunc(tableDefinitions, func(t tableDefinition) bool { return t.name == tableName })]
+	return fmt.Sprintf("CREATE %s TABLE %s (%s)", table.modifier, table.name, table.columns)
+}
+
+// executeDefinitions executes statements in PostgreSQL's dialect on either engine.
+func executeDefinitions(ctx context.Context, q sqldb.Querier, statements []string) error {
 	for _, statement := range statements {
 		if q.GetEngine() == sqldb.SQLite {
 			statement = sqliteDialect.Replace(statement)
@@ -52,34 +66,51 @@ func replaceSchema(ctx context.Context, q sqldb.Querier, key *journal.Key) error
 			return err
 		}
 	}
+	return nil
+}
+
+func insertSchemaVersion(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
 	_, err := q.Execute(ctx, "INSERT INTO s3_schema VALUES (?, ?)", schemaVersion, key.GetFingerprint())
 	return err
 }
 
-// readVerifiedHead returns the head, after it has checked the schema's version and names.key.
+// readVerifiedHead returns the head, after it has checked names.key, and migrated an earlier schema.
 func readVerifiedHead(ctx context.Context, q sqldb.Querier, key *journal.Key) (head, error) {
+	version, err := readSchemaVersion(ctx, q, key)
+	if err != nil {
+		return head{}, err
+	}
+	if version == 1 {
+		if err := migrateFromSchema1(ctx, q, key); err != nil {
+			return head{}, fmt.Errorf("migrate the database: version=%d nextVersion=%d: %w", version, schemaVersion, err)
+		}
+	}
+	return readHead(ctx, q)
+}
+
+// readSchemaVersion fails for an unknown version, and for another names.key.
+func readSchemaVersion(ctx context.Context, q sqldb.Querier, key *journal.Key) (version int64, err error) {
 	statement := "SELECT to_regclass('s3_schema') IS NOT NULL"
 	if q.GetEngine() == sqldb.SQLite {
 		statement = "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 's3_schema'"
 	}
 	var hasSchema bool
 	if _, err := sqldb.QueryRow(ctx, q, statement, nil, &hasSchema); err != nil {
-		return head{}, err
+		return 0, err
 	}
 	if !hasSchema {
-		return head{}, ErrNotInitialized
+		return 0, ErrNotInitialized
 	}
-	var version int64
 	var fingerprint []byte
-	_, err := sqldb.QueryRow(ctx, q, "SELECT version, key_fingerprint FROM s3_schema", nil, &version, &fingerprint)
-	if err != nil {
-		return head{}, err
+	_, err = sqldb.QueryRow(ctx, q, "SELECT version, key_fingerprint FROM s3_schema", nil, &version, &fingerprint)
+	switch {
+	case err != nil:
+		return 0, err
+	case version < 1 || version > schemaVersion:
+		return 0, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrUnknownSchema, version, schemaVersion)
+	case !bytes.Equal(fingerprint, key.GetFingerprint()):
+		return 0, ErrWrongKey
+	default:
+		return version, nil
 	}
-	if version != schemaVersion {
-		return head{}, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrUnknownSchema, version, schemaVersion)
-	}
-	if !bytes.Equal(fingerprint, key.GetFingerprint()) {
-		return head{}, ErrWrongKey
-	}
-	return readHead(ctx, q)
 }

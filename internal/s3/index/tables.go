@@ -3,82 +3,11 @@ package index
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
-
-const (
-	// The join yields no row during a rebuild, when s3_rows is incomplete, and one with an empty key for an empty range.
-	scanPrefix = "SELECT " + rowVersionColumns + `, coalesce(row_key, ''), summary, content
-		FROM s3_head LEFT JOIN (SELECT row_key, summary, `
-	scanSuffix = ` AS content FROM s3_rows WHERE row_key >= ? AND row_key < ? ORDER BY row_key LIMIT ?) AS page ON TRUE
-		ORDER BY row_key`
-	scanRowsStatement      = scanPrefix + "content" + scanSuffix
-	scanSummariesStatement = scanPrefix + "NULL" + scanSuffix
-	// scanPageRowCount is the number of rows that a long scan reads with one statement.
-	scanPageRowCount = 1000
-)
-
-// readRange returns the first limit rows of keys. statement is scanRowsStatement or scanSummariesStatement.
-func readRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int) ([]row, error) {
-	rows, _, err := readVersionedRange(ctx, q, statement, keys, limit)
-	return rows, err
-}
-
-// readVersionedRange also returns the state of the database that the rows reflect.
-func readVersionedRange(
-	ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int, furtherArguments ...any,
-) (rows []row, version rowVersion, err error) {
-	hasHead := false
-	arguments := append([]any{[]byte(keys.start), []byte(keys.end), limit}, furtherArguments...)
-	err = q.Query(ctx, statement, arguments, func(scan sqldb.ScanFunc) error {
-		hasHead = true
-		var scanned row
-		err := scan(&version.serverID, &version.databaseID, &version.sequence,
-			&scanned.Key, &scanned.Summary, &scanned.Content)
-		if scanned.isPresent() {
-			rows = append(rows, scanned)
-		}
-		return err
-	})
-	if err == nil && !hasHead {
-		err = ErrNotInitialized
-	}
-	return rows, version, err
-}
-
-// scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
-func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, visit func([]row) error) error {
-	for {
-		rows, err := readRange(ctx, q, statement, keys, scanPageRowCount)
-		if err != nil || len(rows) == 0 {
-			return err
-		}
-		keys.start = rows[len(rows)-1].Key + "\x00"
-		if err := visit(rows); err != nil || len(rows) < scanPageRowCount {
-			return err
-		}
-	}
-}
-
-// loadRows adds the stored rows among rowKeys to rows. It skips the keys that rows already has.
-func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]row) error {
-	var arguments []any
-	for _, rowKey := range rowKeys {
-		if _, isLoaded := rows[rowKey]; !isLoaded {
-			rows[rowKey] = row{Key: rowKey}
-			arguments = append(arguments, []byte(rowKey))
-		}
-	}
-	const statement = "SELECT row_key, summary, content FROM s3_rows WHERE row_key %s"
-	return sqldb.QueryKeys(ctx, q, statement, arguments, func(scan sqldb.ScanFunc) error {
-		var scanned row
-		err := scan(&scanned.Key, &scanned.Summary, &scanned.Content)
-		rows[scanned.Key] = scanned
-		return err
-	})
-}
 
 // loadSnapshot reads everything that evaluateBatch needs for submissions.
 func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []submission) (snapshot, error) {
@@ -105,14 +34,52 @@ func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []submission
 	}
 	for _, submitted := range submissions {
 		if deletion := submitted.Request.DeleteBucket; deletion != nil {
-			usage, err := readUsage(ctx, q, bucketIDs[deletion.Name])
+			objectCount, err := readVerifiedObjectCount(ctx, q, bucketIDs[deletion.Name])
 			if err != nil {
 				return snapshot{}, err
 			}
-			stored.objectCounts[bucketIDs[deletion.Name]] = usage.ObjectCount
+			stored.objectCounts[bucketIDs[deletion.Name]] = objectCount
 		}
 	}
-	return stored, loadReadSet(ctx, q, collectReads(), stored.rows)
+	reads := collectReads()
+	if err := loadReadSet(ctx, q, reads, stored.rows); err != nil {
+		return snapshot{}, err
+	}
+	return stored, verifyReferenceCounts(ctx, q, reads.sourceKeys, stored.rows)
+}
+
+// readVerifiedObjectCount keeps a damaged count in s3_usage from allowing the deletion of a bucket that has objects.
+func readVerifiedObjectCount(ctx context.Context, q sqldb.Querier, bucketID int64) (int64, error) {
+	usage, err := readUsage(ctx, q, bucketID)
+	if err != nil || usage.ObjectCount >= scanPageRowCount {
+		return usage.ObjectCount, err
+	}
+	keys := getPrefixRange(encodeBucketPrefix(kindObject, bucketID))
+	rows, err := readRange(ctx, q, scanSummariesStatement, keys, int(max(usage.ObjectCount, 0))+1)
+	if err == nil && int64(len(rows)) != usage.ObjectCount {
+		err = fmt.Errorf("%w: a bucket's rows differ from its usage: bucketID=%d objectCount=%d",
+			ErrDamagedDatabase, bucketID, usage.ObjectCount)
+	}
+	return usage.ObjectCount, err
+}
+
+// verifyReferenceCounts checks that each extent of the rows of rowKeys has a count. If damage has hidden one, a copy
+// would start a new count, and the deletion of that copy would release a video that its source still needs.
+func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]row) error {
+	var videoIDs []string
+	for _, rowKey := range rowKeys {
+		extents, err := decodeExtents(rows[rowKey])
+		if err != nil {
+			return err
+		}
+		videoIDs = append(videoIDs, listVideoIDs(extents)...)
+	}
+	const statement = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
+	countedIDs, err := queryVideoIDs(ctx, q, statement, videoIDs)
+	if err == nil && slices.ContainsFunc(videoIDs, func(videoID string) bool { return !countedIDs[videoID] }) {
+		err = fmt.Errorf("%w: an extent of the source of a copy has no reference count", ErrDamagedDatabase)
+	}
+	return err
 }
 
 func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[string]row) error {

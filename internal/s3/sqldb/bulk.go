@@ -73,6 +73,21 @@ func QueryKeys(ctx context.Context, q Querier, statement string, keys []any, vis
 	return nil
 }
 
+// QueryKeyTable executes a statement whose %s stands for a table that has keys in its column1.
+// The keys are of the type []byte.
+func QueryKeyTable(ctx context.Context, q Querier, statement string, keys []any, visit func(ScanFunc) error) error {
+	if q.GetEngine() == PostgreSQL && len(keys) > 0 {
+		const table = "(SELECT unnest(?::BYTEA[]) AS column1)"
+		return q.Query(ctx, fmt.Sprintf(statement, table), []any{collectColumn[[]byte](keys, 1)}, visit)
+	}
+	for chunk := range slices.Chunk(keys, maxTupleCount) {
+		if err := q.Query(ctx, fmt.Sprintf(statement, "(VALUES "+joinCopies("(?)", len(chunk))+")"), chunk, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func joinCopies(text string, count int) string {
 	return text + strings.Repeat(","+text, count-1)
 }

@@ -25,6 +25,14 @@ const (
 	maxConnectionIdleTime = 3 * time.Second
 )
 
+// postgresServerID changes when another server answers, when the server restarts, when a restore creates or
+// truncates s3_head, and after crash recovery. The postmaster survives the crash of a child, but the recovery
+// resets all statistics. Those of the archiver are readable by every role, and seldom reset by hand.
+//
+// It is a subquery, so that a scan evaluates it once instead of for each row.
+const postgresServerID = `(SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT
+	+ (extract(epoch FROM stats_reset) * 1e6)::BIGINT + pg_relation_filenode('s3_head')::BIGINT FROM pg_stat_get_archiver())`
+
 // sessionDefaults apply unless the URL has a parameter of the same name.
 var sessionDefaults = map[string]string{
 	"application_name": "coralreel-s3",
@@ -92,7 +100,7 @@ type postgresPool struct {
 func (c *failoverConnector) openPool() postgresPool {
 	connections := sql.OpenDB(c)
 	connections.SetConnMaxIdleTime(maxConnectionIdleTime)
-	return postgresPool{newPool(connections, PostgreSQL, maxConnectionCount), c}
+	return postgresPool{newPool(connections, PostgreSQL, postgresServerID, maxConnectionCount), c}
 }
 
 // OpenSecondPool returns another pool for the location of database. Both always use the same host.

@@ -1,4 +1,4 @@
-// Package sqldb runs the same SQL on SQLite and PostgreSQL. Statements use ? as their placeholder.
+// Package sqldb runs the same SQL on SQLite and PostgreSQL. The placeholders of a statement are ?, or $1, $2 and so on.
 package sqldb
 
 import (
@@ -9,13 +9,9 @@ import (
 	"strings"
 )
 
-// ServerID is an SQL expression. Its integer value changes when a PostgreSQL server restarts, or another one answers.
-// It also changes when a restore creates or truncates the table s3_head.
+// ServerID is an SQL expression with a positive integer value. Two databases that may differ in their commits have
+// different values: see postgresServerID and computeFileID.
 const ServerID = "server_id()"
-
-// postgresServerID is a subquery, so that a scan evaluates it once instead of for each row.
-const postgresServerID = `(SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT
-	+ pg_relation_filenode('s3_head')::BIGINT)`
 
 // ScanFunc copies the columns of the current row to destinations.
 type ScanFunc func(destinations ...any) error
@@ -46,6 +42,8 @@ type executor interface {
 type querier struct {
 	executor executor
 	engine   Engine
+	// serverID is the expression that replaces ServerID.
+	serverID string
 }
 
 func (q querier) Execute(ctx context.Context, statement string, arguments ...any) (int64, error) {
@@ -81,10 +79,10 @@ func wrapError(statement string, err error) error {
 }
 
 func (q querier) translateStatement(statement string) string {
+	statement = strings.ReplaceAll(statement, ServerID, q.serverID)
 	if q.engine == SQLite {
-		return strings.ReplaceAll(statement, ServerID, "1")
+		return statement
 	}
-	statement = strings.ReplaceAll(statement, ServerID, postgresServerID)
 	var bound strings.Builder
 	for position, text := range strings.Split(statement, "?") {
 		if position > 0 {
@@ -101,10 +99,10 @@ type pool struct {
 	connections *sql.DB
 }
 
-func newPool(connections *sql.DB, engine Engine, connectionCount int) pool {
+func newPool(connections *sql.DB, engine Engine, serverID string, connectionCount int) pool {
 	connections.SetMaxOpenConns(connectionCount)
 	connections.SetMaxIdleConns(connectionCount)
-	return pool{querier{connections, engine}, connections}
+	return pool{querier{connections, engine, serverID}, connections}
 }
 
 func (p pool) RunTransaction(ctx context.Context, body func(Querier) error) error {
@@ -113,7 +111,7 @@ func (p pool) RunTransaction(ctx context.Context, body func(Querier) error) erro
 		return wrapError("BEGIN", err)
 	}
 	defer func() { _ = transaction.Rollback() }() // It has no effect after Commit.
-	if err := body(querier{transaction, p.engine}); err != nil {
+	if err := body(querier{transaction, p.engine, p.serverID}); err != nil {
 		return err
 	}
 	return wrapError("COMMIT", transaction.Commit())

@@ -4,11 +4,16 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	_ "modernc.org/sqlite" // Registers the driver "sqlite".
 )
 
@@ -34,7 +39,8 @@ func openSQLite(path string) (Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(absolutePath); err != nil {
+	fileID, err := computeFileID(absolutePath)
+	if err != nil {
 		return nil, err
 	}
 	// 64 MiB hold the pages that a full batch of scattered keys modifies.
@@ -43,7 +49,25 @@ func openSQLite(path string) (Database, error) {
 	if err := errors.Join(writeErr, readErr); err != nil {
 		return nil, err
 	}
-	return sqlitePools{newPool(writeConnections, SQLite, 1), newPool(readConnections, SQLite, maxConnectionCount)}, nil
+	serverID := strconv.FormatInt(fileID, 10)
+	return sqlitePools{
+		newPool(writeConnections, SQLite, serverID, 1), newPool(readConnections, SQLite, serverID, maxConnectionCount),
+	}, nil
+}
+
+// computeFileID returns the ServerID of a SQLite file. It is equal for all processes that open the file, and differs
+// for a copy. The clone of a disk has the same device and inode numbers, so it includes the kernel's boot ID.
+func computeFileID(path string) (int64, error) {
+	var status syscall.Stat_t
+	if err := syscall.Stat(path, &status); err != nil {
+		return 0, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		// The error must not match fs.ErrNotExist, which means that the database is absent.
+		return 0, errors.New("identify the machine: " + err.Error())
+	}
+	return int64(xxhash.Sum64(fmt.Append(bootID, status.Dev, status.Ino))>>1 | 1), nil
 }
 
 func openSQLiteConnections(absolutePath string, pragmas ...string) (*sql.DB, error) {

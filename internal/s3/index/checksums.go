@@ -1,0 +1,43 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// SQLite's pages have no checksum, and PostgreSQL's have none by default. So the index has its own.
+
+// ErrDamagedDatabase means that a stored value differs from the one that the index wrote.
+var ErrDamagedDatabase = errors.New("the database is damaged: run `coralreel-s3 rebuild --replace`")
+
+// The column checksums of s3_rows has the CRC-32C of the key, of the key and the summary, and of all three fields.
+// A statement that reads only the first fields verifies a prefix of it.
+const rowChecksumBytes = 3 * crc32.Size
+
+// referenceCountUnit is the value of one reference in s3_videos. It is odd and has many set bits, so a count with
+// a flipped bit is no multiple of it, and never reaches the 0 at which collection deletes the video.
+const referenceCountUnit = 0x5bd1e995
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// computeChecksums returns the checksum of each prefix of fields.
+func computeChecksums(fields ...[]byte) []byte {
+	checksums := make([]byte, 0, len(fields)*crc32.Size)
+	var checksum uint32
+	for _, field := range fields {
+		checksum = crc32.Update(checksum, checksumTable, field)
+		checksums = binary.BigEndian.AppendUint32(checksums, checksum)
+	}
+	return checksums
+}
+
+// verifyRowFields checks a row's key, and optionally its summary and its content, against the column checksums.
+func verifyRowFields(checksums []byte, fields ...[]byte) error {
+	if len(checksums) != rowChecksumBytes || !bytes.HasPrefix(checksums, computeChecksums(fields...)) {
+		return fmt.Errorf("%w: a row does not match its checksum: rowKey=%.200q", ErrDamagedDatabase, fields[0])
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package index
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// migrateFromSchema1 converts the tables of release 0.5.0 in one transaction, so an interruption changes nothing.
+// If q is not a Database, it is that transaction.
+func migrateFromSchema1(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
+	if database, isDatabase := q.(sqldb.Database); isDatabase {
+		return sqldb.RunLongTransaction(ctx, database, func(q sqldb.Querier) error { return migrateFromSchema1(ctx, q, key) })
+	}
+	// The statements of a running gateway lock s3_head before any other table. SQLite has locked the whole file.
+	if q.GetEngine() == sqldb.PostgreSQL {
+		if _, err := q.Execute(ctx, "LOCK TABLE s3_schema, s3_head"); err != nil {
+			return err
+		}
+	}
+	if version, err := readSchemaVersion(ctx, q, key); err != nil || version != 1 {
+		return err // Another process may have migrated the tables.
+	}
+	statements := []string{
+		"ALTER TABLE s3_rows RENAME TO s3_former_rows",
+		"DROP TABLE s3_schema",
+		buildCreateStatement("s3_rows"),
+		buildCreateStatement("s3_schema"),
+		fmt.Sprint("UPDATE s3_videos SET reference_count = reference_count * ", referenceCountUnit),
+	}
+	if err := executeDefinitions(ctx, q, statements); err != nil {
+		return err
+	}
+	if err := copyFormerRows(ctx, q); err != nil {
+		return err
+	}
+	return insertSchemaVersion(ctx, q, key)
+}
+
+// copyFormerRows moves the rows of s3_former_rows to s3_rows, and drops it.
+func copyFormerRows(ctx context.Context, q sqldb.Querier) error {
+	const statement = "SELECT row_key, summary, content FROM s3_former_rows WHERE row_key > ? ORDER BY row_key LIMIT ?"
+	for lastRowKey := "\x00"; ; {
+		var rows []row
+		err := q.Query(ctx, statement, []any{[]byte(lastRowKey), scanPageRowCount}, func(scan sqldb.ScanFunc) error {
+			var scanned row
+			if err := scan(&scanned.Key, &scanned.Summary, &scanned.Content); err != nil {
+				return err
+			}
+			if scanned.Key <= lastRowKey {
+				return newOrderError(scanned.Key)
+			}
+			lastRowKey = scanned.Key
+			rows = append(rows, scanned)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(rows) == 0 {
+			return dropFormerRows(ctx, q)
+		}
+		if err := writeRows(ctx, q, rows); err != nil {
+			return err
+		}
+	}
+}
+
+// dropFormerRows fails if a damaged key has made the scan skip rows.
+func dropFormerRows(ctx context.Context, q sqldb.Querier) error {
+	const statement = "SELECT (SELECT count(*) FROM s3_former_rows) - (SELECT count(*) FROM s3_rows)"
+	var skippedRowCount int64
+	if _, err := sqldb.QueryRow(ctx, q, statement, nil, &skippedRowCount); err != nil {
+		return err
+	}
+	if skippedRowCount != 0 {
+		return fmt.Errorf("%w: the scan has skipped rows: skippedRowCount=%d", ErrDamagedDatabase, skippedRowCount)
+	}
+	_, err := q.Execute(ctx, "DROP TABLE s3_former_rows")
+	return err
+}

@@ -1,0 +1,151 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// migrationCases run on both engines, in real time, because the stored indexes have real timestamps.
+var migrationCases = map[string]func(testing.TB, *schema1Index){
+	"OpensWhole":        testSchema1OpensWhole,
+	"Interruption":      testInterruptedMigration,
+	"ConcurrentOpening": testConcurrentMigrations,
+	"WrongKey":          testMigrationNeedsTheKey,
+	"Replacement":       testRebuildReplacesSchema1,
+}
+
+func TestSQLiteMigration(t *testing.T) { runMigrationCases(t, createSQLitePath) }
+
+func runMigrationCases(t *testing.T, createDatabase func(testing.TB) string) {
+	t.Parallel()
+	for name, runCase := range migrationCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCase(t, restoreSchema1Index(t, createDatabase))
+		})
+	}
+}
+
+// schema1Index is a database and a store that release 0.5.0 wrote. Its last batch is pending.
+type schema1Index struct {
+	storage
+	options Options
+	fixture *fixture
+}
+
+func restoreSchema1Index(t testing.TB, createDatabase func(testing.TB) string) *schema1Index {
+	location := createDatabase(t)
+	pathPrefix := "testdata/schema-v1-" + strings.ToLower(string(sqldb.DetectEngine(location)))
+	videos := &hookedStore{Store: loadStore(t, pathPrefix+".txt")}
+	options := buildOptions(location, videos)
+	opened, err := openStorage(options, sqldb.OpenOrCreate)
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, opened.database.Close()) })
+	dump, err := os.ReadFile(pathPrefix + ".sql")
+	requireSuccess(t, err)
+	_, err = opened.database.Execute(t.Context(), string(dump))
+	requireSuccess(t, err)
+	return &schema1Index{opened, options, &fixture{t: t, videos: videos, createDatabase: createDatabase}}
+}
+
+func (s *schema1Index) requireVersion(t testing.TB, expectedVersion int64) {
+	t.Helper()
+	version, err := readSchemaVersion(t.Context(), s.database, s.key)
+	requireSuccess(t, err)
+	requireEqual(t, "version", version, expectedVersion)
+}
+
+// requireAppliedRows opens a gateway, and checks all that the index had applied.
+func (s *schema1Index) requireAppliedRows(t testing.TB) *fixture {
+	f := s.fixture.openProcess(s.options)
+	s.requireVersion(t, schemaVersion)
+	for key, text := range map[string]string{"inline": "hi", "source": "shared", "copy": "shared", "deleted": ""} {
+		f.requireText(key, text)
+	}
+	accessKey, err := f.GetAccessKey(t.Context(), "application")
+	requireSuccess(t, err)
+	requireEqual(t, "secret", accessKey.Secret, "secret")
+	uploads, err := f.ListUploads(t.Context(), testBucket, ListQuery{Limit: 1})
+	requireSuccess(t, err)
+	f.submitRequest(buildCompletion(UploadName{testBucket, "upload", uploads.Entries[0].Value.ID}, CompletedPart{1, "part"}), nil)
+	f.requireText("upload", "part")
+	return f
+}
+
+func testSchema1OpensWhole(t testing.TB, s *schema1Index) {
+	f := s.requireAppliedRows(t)
+	f.requireText("pending", "pending")
+	f.submitRequest(buildDelete("source"), nil)
+	f.requireUsage(Usage{ObjectCount: 4, ObjectBytes: 19})
+	f.requireEqualRebuild()
+}
+
+func testRebuildReplacesSchema1(t testing.TB, s *schema1Index) {
+	_, err := Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
+	requireSuccess(t, err)
+	s.requireAppliedRows(t)
+}
+
+// failingQuerier fails once it has executed remainingCount statements.
+type failingQuerier struct {
+	sqldb.Querier
+	remainingCount int
+}
+
+func (q *failingQuerier) Execute(ctx context.Context, statement string, arguments ...any) (int64, error) {
+	if q.remainingCount--; q.remainingCount < 0 {
+		return 0, errInjected
+	}
+	return q.Querier.Execute(ctx, statement, arguments...)
+}
+
+type failingDatabase struct {
+	sqldb.Database
+	statementCount int
+}
+
+func (d failingDatabase) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
+	return d.Database.RunTransaction(ctx, func(q sqldb.Querier) error { return body(&failingQuerier{q, d.statementCount}) })
+}
+
+func testInterruptedMigration(t testing.TB, s *schema1Index) {
+	statementCount := 0
+	for ; ; statementCount++ {
+		_, err := readVerifiedHead(t.Context(), failingDatabase{s.database, statementCount}, s.key)
+		if !errors.Is(err, errInjected) {
+			requireSuccess(t, err)
+			break
+		}
+		s.requireVersion(t, 1)
+	}
+	if statementCount == 0 {
+		t.Fatal("no migration was interrupted")
+	}
+	s.requireAppliedRows(t).requireEqualRebuild()
+}
+
+func testConcurrentMigrations(t testing.TB, s *schema1Index) {
+	errs := make([]error, 4)
+	var migrations sync.WaitGroup
+	for migrationIndex := range errs {
+		migrations.Go(func() { _, errs[migrationIndex] = readVerifiedHead(t.Context(), s.database, s.key) })
+	}
+	migrations.Wait()
+	requireSuccess(t, errors.Join(errs...))
+	s.requireAppliedRows(t).requireEqualRebuild()
+}
+
+func testMigrationNeedsTheKey(t testing.TB, s *schema1Index) {
+	otherKey, err := journal.NewKey([]byte(strings.Repeat("k", 32)))
+	requireSuccess(t, err)
+	_, err = readVerifiedHead(t.Context(), s.database, otherKey)
+	requireError(t, err, ErrWrongKey)
+	s.requireVersion(t, 1)
+}
