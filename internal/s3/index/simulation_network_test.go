@@ -81,24 +81,25 @@ type databaseServer struct {
 	failoverCount atomic.Int64
 }
 
-// renamedQuerier answers as the server serverID.
+// renamedQuerier adds serverIDOffset to the ID of its server.
 type renamedQuerier struct {
 	sqldb.Querier
-	serverID int64
+	serverIDOffset int64
 }
 
 func (q renamedQuerier) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
-	return q.Querier.Query(ctx, strings.ReplaceAll(statement, sqldb.ServerID, fmt.Sprint(q.serverID)), arguments, visit)
+	serverID := fmt.Sprintf("(%s + %d)", sqldb.ServerID, q.serverIDOffset)
+	return q.Querier.Query(ctx, strings.ReplaceAll(statement, sqldb.ServerID, serverID), arguments, visit)
 }
 
 // Query answers as another server after each failover.
 func (d *databaseServer) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
-	return renamedQuerier{d.Database, 1 + d.failoverCount.Load()}.Query(ctx, statement, arguments, visit)
+	return renamedQuerier{d.Database, d.failoverCount.Load()}.Query(ctx, statement, arguments, visit)
 }
 
 func (d *databaseServer) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
 	return d.Database.RunTransaction(ctx, func(q sqldb.Querier) error {
-		return body(renamedQuerier{q, 1 + d.failoverCount.Load()})
+		return body(renamedQuerier{q, d.failoverCount.Load()})
 	})
 }
 

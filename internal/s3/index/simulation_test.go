@@ -299,7 +299,13 @@ func (s *simulation) loseDatabase(_ context.Context, random *rand.Rand) {
 
 func (s *simulation) keepFormerPrimary(random *rand.Rand) {
 	restoreTables(s.t, s.formerPrimary, dumpTables(s.t, s.primary))
-	s.formerPrimary.failoverCount.Store(s.primary.failoverCount.Load())
+	// The former primary is another file, which has to keep the server ID of the primary.
+	readServerID := func(server *databaseServer) (serverID int64) {
+		_, err := sqldb.QueryRow(context.Background(), server, "SELECT "+sqldb.ServerID, nil, &serverID)
+		requireSuccess(s.t, err)
+		return serverID
+	}
+	s.formerPrimary.failoverCount.Add(readServerID(s.primary) - readServerID(s.formerPrimary))
 	if gateway := s.drawGateway(random); gateway != nil {
 		duration := drawDuration(random, 20*time.Second)
 		gateway.link.formerPrimaryUse.start(duration)
