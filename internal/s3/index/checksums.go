@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
 )
 
 // SQLite's pages have no checksum, and PostgreSQL's have none by default. So the index has its own.
@@ -40,4 +43,32 @@ func verifyRowFields(checksums []byte, fields ...[]byte) error {
 		return fmt.Errorf("%w: a row does not match its checksum: rowKey=%.200q", ErrDamagedDatabase, fields[0])
 	}
 	return nil
+}
+
+// checksumTag starts the stored form of the head's state, a pending batch, an outcome and forwarded requests.
+// The checksum and the MessagePack follow. No MessagePack value starts with it, so a gateway of release 0.5.0 that
+// runs during the migration can neither read the head nor become the writer afterwards.
+const checksumTag = 0xc1
+
+func addChecksum(encoded []byte) []byte {
+	return slices.Concat([]byte{checksumTag}, computeChecksums(encoded), encoded)
+}
+
+// removeChecksum returns the argument of addChecksum.
+func removeChecksum(tableName string, stored []byte) ([]byte, error) {
+	const headerBytes = 1 + crc32.Size
+	if len(stored) < headerBytes || !bytes.Equal(stored[1:headerBytes], computeChecksums(stored[headerBytes:])) {
+		return nil, fmt.Errorf("%w: a value does not match its checksum: table=%s", ErrDamagedDatabase, tableName)
+	}
+	return stored[headerBytes:], nil
+}
+
+func encodeStoredValue(value msgp.Marshaler) []byte { return addChecksum(encodeValue(value)) }
+
+func decodeStoredValue(tableName string, stored []byte, value msgp.Unmarshaler) error {
+	encoded, err := removeChecksum(tableName, stored)
+	if err != nil {
+		return err
+	}
+	return decodeValue(encoded, value)
 }

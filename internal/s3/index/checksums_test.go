@@ -18,6 +18,8 @@ import (
 var damageCases = map[string]func(testing.TB, *fixture){
 	"Content":        testDamagedContent,
 	"Summary":        testDamagedSummary,
+	"Head":           testDamagedHead,
+	"PendingBatch":   testDamagedPendingBatch,
 	"ReferenceCount": testDamagedReferenceCount,
 	"VideoID":        testHiddenReferenceCount,
 	"Usage":          testDamagedUsage,
@@ -74,6 +76,27 @@ func testDamagedSummary(t testing.TB, f *fixture) {
 	requireError(t, err, ErrDamagedDatabase)
 	keys := getPrefixRange(kindObject)
 	_, _, err = readVersionedRange(t.Context(), f.database, skipScanStatements[f.database.GetEngine()], keys, 9, 1, []byte("/"))
+	requireError(t, err, ErrDamagedDatabase)
+}
+
+func testDamagedHead(t testing.TB, f *fixture) {
+	f.putObject("key", "text")
+	requireSuccess(t, f.Close())
+	stopped := f.openReader(f.openDatabase())
+	stopped.flipLastBit("s3_head", "state", "TRUE")
+	_, err := Open(t.Context(), f.options)
+	requireError(t, err, ErrDamagedDatabase)
+	_, err = Rebuild(t.Context(), f.options, RebuildOptions{ShouldReplace: true})
+	requireSuccess(t, err)
+	f.openProcess(f.options).requireText("key", "text")
+}
+
+func testDamagedPendingBatch(t testing.TB, f *fixture) {
+	requireSuccess(t, f.Close())
+	stopped := f.openReader(f.openDatabase())
+	requireSuccess(t, insertPendingBatch(t.Context(), stopped.database, batch{RetiredMarkerIDs: []string{"marker"}}))
+	stopped.flipLastBit("s3_pending", "batch", "TRUE")
+	_, err := readPendingBatch(t.Context(), stopped.database, position{})
 	requireError(t, err, ErrDamagedDatabase)
 }
 

@@ -87,7 +87,7 @@ func readPendingBatch(ctx context.Context, q sqldb.Querier, expected position) (
 	var encoded []byte
 	isFound, err := sqldb.QueryRow(ctx, q, "SELECT batch FROM s3_pending", nil, &encoded)
 	if isFound && err == nil {
-		err = decodeValue(encoded, &pending)
+		err = decodeStoredValue("s3_pending", encoded, &pending)
 	}
 	if err == nil && pending.Outcome.Position != expected {
 		return batch{}, fmt.Errorf("%w: sequence=%d", errNoLongerPending, expected.Sequence)
@@ -158,7 +158,7 @@ func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending
 }
 
 func insertPendingBatch(ctx context.Context, q sqldb.Querier, pending batch) error {
-	_, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (?)", encodeValue(&pending))
+	_, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (1, ?)", encodeStoredValue(&pending))
 	return err
 }
 
@@ -215,7 +215,7 @@ func (w *writer) storeBatch(ctx context.Context, pending batch) error {
 
 func publishOutcome(ctx context.Context, q sqldb.Querier, published outcome) error {
 	sequence := published.Position.Sequence
-	if _, err := q.Execute(ctx, "INSERT INTO s3_outcomes VALUES (?, ?)", sequence, encodeValue(&published)); err != nil {
+	if _, err := q.Execute(ctx, "INSERT INTO s3_outcomes VALUES (?, ?)", sequence, encodeStoredValue(&published)); err != nil {
 		return err
 	}
 	if _, err := q.Execute(ctx, "DELETE FROM s3_outcomes WHERE sequence = ?", sequence-retainedOutcomeCount); err != nil {

@@ -222,7 +222,7 @@ func countVideos(t testing.TB, store *indextest.Store, contentType string) (vide
 type tableDump map[string][]any
 
 var columnCounts = map[string]int{
-	"s3_head": 9, "s3_rows": 4, "s3_videos": 3, "s3_usage": 5, "s3_pending": 1, "s3_outcomes": 2, "s3_journal": 5,
+	"s3_head": 9, "s3_rows": 4, "s3_videos": 3, "s3_usage": 5, "s3_pending": 2, "s3_outcomes": 2, "s3_journal": 5,
 }
 
 // dumpTables reads the named tables, or all that survive a failover.

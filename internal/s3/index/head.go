@@ -56,7 +56,7 @@ func generateID() int64 { return rand.Int64() | 1 }
 
 func insertHead(ctx context.Context, q sqldb.Querier, state headState) error {
 	_, err := q.Execute(ctx, "INSERT INTO s3_head (singleton, database_id, sequence, state) VALUES (1, ?, ?, ?)",
-		generateID(), state.Applied.Sequence, encodeValue(&state))
+		generateID(), state.Applied.Sequence, encodeStoredValue(&state))
 	return err
 }
 
@@ -73,12 +73,12 @@ func readHead(ctx context.Context, q sqldb.Querier) (head, error) {
 	if !isFound {
 		return head{}, ErrNotInitialized
 	}
-	err = decodeValue(state, &h.headState)
+	err = decodeStoredValue("s3_head", state, &h.headState)
 	return h, err
 }
 
 func writeHeadState(ctx context.Context, q sqldb.Querier, state headState) error {
-	_, err := q.Execute(ctx, "UPDATE s3_head SET sequence = ?, state = ?", state.Applied.Sequence, encodeValue(&state))
+	_, err := q.Execute(ctx, "UPDATE s3_head SET sequence = ?, state = ?", state.Applied.Sequence, encodeStoredValue(&state))
 	return err
 }
 

@@ -23,17 +23,36 @@ func migrateFromSchema1(ctx context.Context, q sqldb.Querier, key *journal.Key) 
 	if version, err := readSchemaVersion(ctx, q, key); err != nil || version != 1 {
 		return err // Another process may have migrated the tables.
 	}
+	var state, pending []byte
+	const selectState = "SELECT (SELECT state FROM s3_head), (SELECT batch FROM s3_pending)"
+	if _, err := sqldb.QueryRow(ctx, q, selectState, nil, &state, &pending); err != nil {
+		return err
+	}
 	statements := []string{
 		"ALTER TABLE s3_rows RENAME TO s3_former_rows",
 		"DROP TABLE s3_schema",
+		"DROP TABLE s3_pending",
 		buildCreateStatement("s3_rows"),
 		buildCreateStatement("s3_schema"),
+		buildCreateStatement("s3_pending"),
+		// Only the processes of the former release wait for these.
+		"DELETE FROM s3_requests",
+		"DELETE FROM s3_outcomes",
 		fmt.Sprint("UPDATE s3_videos SET reference_count = reference_count * ", referenceCountUnit),
 	}
 	if err := executeDefinitions(ctx, q, statements); err != nil {
 		return err
 	}
 	if err := copyFormerRows(ctx, q); err != nil {
+		return err
+	}
+	if pending != nil {
+		if _, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (1, ?)", addChecksum(pending)); err != nil {
+			return err
+		}
+	}
+	// This fences the writer of the former release.
+	if _, err := q.Execute(ctx, "UPDATE s3_head SET writer_id = 0, state = ?", addChecksum(state)); err != nil {
 		return err
 	}
 	return insertSchemaVersion(ctx, q, key)

@@ -18,6 +18,7 @@ var migrationCases = map[string]func(testing.TB, *schema1Index){
 	"Interruption":      testInterruptedMigration,
 	"ConcurrentOpening": testConcurrentMigrations,
 	"WrongKey":          testMigrationNeedsTheKey,
+	"FormerWriter":      testMigrationFencesFormerWriter,
 	"Replacement":       testRebuildReplacesSchema1,
 }
 
@@ -148,4 +149,20 @@ func testMigrationNeedsTheKey(t testing.TB, s *schema1Index) {
 	_, err = readVerifiedHead(t.Context(), s.database, otherKey)
 	requireError(t, err, ErrWrongKey)
 	s.requireVersion(t, 1)
+}
+
+// testMigrationFencesFormerWriter repeats what release 0.5.0 does at the start of each transaction of its writer.
+func testMigrationFencesFormerWriter(t testing.TB, s *schema1Index) {
+	const formerWriterID = 7
+	_, err := s.database.Execute(t.Context(), "UPDATE s3_head SET writer_id = ?", formerWriterID)
+	requireSuccess(t, err)
+	_, err = readVerifiedHead(t.Context(), s.database, s.key)
+	requireSuccess(t, err)
+	var writerID int64
+	var state []byte
+	_, err = sqldb.QueryRow(t.Context(), s.database, "SELECT writer_id, state FROM s3_head", nil, &writerID, &state)
+	requireSuccess(t, err)
+	if err := decodeValue(state, &headState{}); writerID == formerWriterID || err == nil {
+		t.Errorf("writerID=%d decodeError=%v, expected neither a lease nor a state that the former release decodes", writerID, err)
+	}
 }

@@ -238,7 +238,7 @@ func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outco
 			return err
 		}
 		outcomes = append(outcomes, outcome{})
-		return decodeValue(encoded, &outcomes[len(outcomes)-1])
+		return decodeStoredValue("s3_outcomes", encoded, &outcomes[len(outcomes)-1])
 	})
 	return outcomes, err
 }

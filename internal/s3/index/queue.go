@@ -65,7 +65,7 @@ func (q *requestQueue) forwardSubmissions(ctx context.Context, database sqldb.Qu
 		return nil
 	}
 	const statement = "INSERT INTO s3_requests VALUES (?, ?)"
-	_, err := database.Execute(ctx, statement, time.Now().UnixMilli(), bytes.Join(encoded, nil))
+	_, err := database.Execute(ctx, statement, time.Now().UnixMilli(), addChecksum(bytes.Join(encoded, nil)))
 	return err
 }
 
@@ -80,8 +80,12 @@ func (q *requestQueue) receiveSubmissions(ctx context.Context, database sqldb.Qu
 	const statement = "DELETE FROM s3_requests WHERE forwarded_at IN (" + selectOldest + ") RETURNING submissions"
 	var received [][]byte
 	err = database.Query(ctx, statement, []any{maxBatchRequestCount}, func(scan sqldb.ScanFunc) error {
-		var joined []byte
-		if err := scan(&joined); err != nil {
+		var stored []byte
+		if err := scan(&stored); err != nil {
+			return err
+		}
+		joined, err := removeChecksum("s3_requests", stored)
+		if err != nil {
 			return err
 		}
 		for len(joined) > 0 {

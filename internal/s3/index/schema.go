@@ -28,7 +28,8 @@ var tableDefinitions = []tableDefinition{
 		object_bytes BIGINT NOT NULL, part_count BIGINT NOT NULL, part_bytes BIGINT NOT NULL`},
 	// s3_requests has no serial column: PostgreSQL 15 can promote a standby with a corrupt unlogged sequence.
 	{name: "s3_requests", modifier: "UNLOGGED", columns: "forwarded_at BIGINT NOT NULL, submissions BYTEA NOT NULL"},
-	{name: "s3_pending", columns: "batch BYTEA NOT NULL"},
+	// A table that PostgreSQL publishes for logical replication needs a key, or its rows cannot be deleted.
+	{name: "s3_pending", columns: "singleton BIGINT PRIMARY KEY, batch BYTEA NOT NULL"},
 	{name: "s3_outcomes", columns: "sequence BIGINT PRIMARY KEY, outcome BYTEA NOT NULL"},
 	{name: "s3_journal", columns: `video_id BYTEA PRIMARY KEY, kind BIGINT NOT NULL, sequence BIGINT NOT NULL,
 		size_bytes BIGINT NOT NULL, created_at BIGINT NOT NULL`},

@@ -50,3 +50,10 @@ func TestCrashRecoveryChangesTheServerID(t *testing.T) {
 		return readIDs() == nil && serverID != formerServerID
 	})
 }
+
+func TestWritesSucceedInAPublishedDatabase(t *testing.T) {
+	t.Parallel()
+	server := indextest.StartPostgreSQL(t)
+	requireSuccess(t, server.ExecuteStatement("CREATE PUBLICATION everything FOR ALL TABLES"))
+	testSchema1OpensWhole(t, restoreSchema1Index(t, server.CreateDatabase))
+}

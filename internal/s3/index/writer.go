@@ -164,7 +164,7 @@ func updateLease(ctx context.Context, q sqldb.Querier, statement string, argumen
 	if !isUpdated {
 		return head{}, errFenced
 	}
-	err = decodeValue(encoded, &updated.headState)
+	err = decodeStoredValue("s3_head", encoded, &updated.headState)
 	return updated, err
 }
 
