@@ -207,10 +207,15 @@ func mergeChanges(segments []changeSet) (merged changeSet, err error) {
 // others, such as discarded segments, remain as orphans.
 func (p *rebuildPlan) registerJournal(ctx context.Context, q sqldb.Querier) error {
 	neededIDs := p.replay.CollectVideoIDs()
+	// The copy of a segment that the replay has read may come from a failed upload, and so may not be durable.
+	neededBatchIDs := map[journal.BatchID]bool{}
+	for _, segment := range p.replay.Segments {
+		neededBatchIDs[segment.BatchID] = true
+	}
 	var neededVideos []journal.Video
 	var released changeSet
 	for _, video := range p.inventory.videos {
-		if neededIDs[video.ID] {
+		if neededIDs[video.ID] || video.Kind == journal.KindSegment && neededBatchIDs[video.BatchID] {
 			neededVideos = append(neededVideos, video)
 		} else if !video.Kind.IsMarker() && video.Sequence < p.replay.Checkpoint.StartSequence {
 			released.UnusedVideoIDs = append(released.UnusedVideoIDs, video.ID)

@@ -411,3 +411,22 @@ func TestImportWithoutMarkersCanBeFenced(t *testing.T) {
 		requireError(t, err, ErrStaleDatabase)
 	})
 }
+
+// A rebuild cannot tell which copy of a segment comes from the upload that succeeded.
+func TestRebuildKeepsEveryCopyOfASegment(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "text")
+		requireSuccess(t, f.Close())
+		for _, segment := range f.listJournalVideos(journal.KindSegment) {
+			video, err := f.videos.ReadPrefix(t.Context(), segment.ID, -1)
+			requireSuccess(t, err)
+			f.videos.AddVideo(videoid.ContentTypeS3Journal, video)
+		}
+		segments := f.listJournalVideos(journal.KindSegment)
+		f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil)).runCheck(CheckOptions{ShouldDeleteOrphans: true})
+		for _, segment := range segments {
+			requireSuccess(t, f.videos.Stat(t.Context(), segment.ID))
+		}
+	})
+}
