@@ -60,8 +60,8 @@ type Options struct {
 	GetDurableEpoch func() clustermap.Epoch
 	// GetConfirmedEpoch is as in repair.Options.
 	GetConfirmedEpoch func() clustermap.Epoch
-	// IsSuperseded, if set, reports whether another process has become this node. It must never return to false.
-	IsSuperseded func() bool
+	// CheckFence, if set, fails while this process is not the one at the node's address. Every cache hit calls it.
+	CheckFence func() error
 	// Gate takes the samples of Loops. If it is nil, nothing is refused for a lack of cores.
 	Gate *admission.Gate
 	// GetSchedulingDelay returns how long runnable work waits for a core.
@@ -98,8 +98,6 @@ type Node struct {
 	uploadCount atomic.Int64
 	reporter    *heatreport.Reporter
 	repairer    *repair.Repairer
-
-	isSuperseded func() bool // may be nil
 }
 
 // Open assembles a Node that works until ctx ends.
@@ -112,7 +110,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	network := peer.NewNetwork(ctx, self, options.Maps, options.Caller)
 	network.SetLoops(options.Loops)
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
-	node.isSuperseded = options.IsSuperseded
+	if options.CheckFence == nil {
+		options.CheckFence = func() error { return nil }
+	}
 	tracker := freshness.NewTracker()
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Freshness: tracker, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
@@ -150,7 +150,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	node.Reader = read.NewReader(ctx, read.Options{
 		Network: network, Cache: node.Cache, Fetcher: fetcher,
-		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
+		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable, CheckFence: options.CheckFence,
 		Freshness: tracker, AwaitEvidence: node.lookups.AwaitEvidence,
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{

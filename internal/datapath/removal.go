@@ -14,19 +14,18 @@ import (
 // ErrRemoved is the answer of a node that has been removed from the cluster.
 var ErrRemoved = errors.New("this node has been removed from the cluster: use another node")
 
-// CheckMembership returns ErrRemoved once the node's map lists it as removed, or another process has superseded this one.
+// CheckMembership returns ErrRemoved once the node's map lists it as removed, and otherwise the result of Options.CheckFence.
 // It closes the cache first, because HandleMapChange runs after the map is installed, and no cache hit may follow that error.
 func (node *Node) CheckMembership() error {
-	isSuperseded := node.isSuperseded != nil && node.isSuperseded()
-	if view := node.Network.GetView(); isSuperseded || view.Nodes[view.Self].State == clustermap.StateRemoved {
+	if view := node.Network.GetView(); view.Nodes[view.Self].State == clustermap.StateRemoved {
 		node.Cache.Close()
 		return ErrRemoved
 	}
-	return nil
+	return node.CheckFence()
 }
 
 func (node *Node) closeCacheIfRemoved() {
-	if node.CheckMembership() != nil {
+	if errors.Is(node.CheckMembership(), ErrRemoved) {
 		node.resolver.DropAllRebuilt()
 	}
 }

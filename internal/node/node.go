@@ -19,6 +19,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -131,6 +132,7 @@ func (process *process) run(ctx context.Context) (err error) {
 		Resolve: process.agent.Resolve, GetEpoch: func() uint64 { return uint64(process.agent.GetMap().Epoch) },
 		GetFormatVersion: func() clustermap.FormatVersion { return process.agent.GetMap().FormatVersion },
 		Handler:          process.handleRPC, OnRecovery: func(peer string) { process.dataPath.Load().HandleRecovery(peer) },
+		OnRefusal: process.agent.HandleRefusal, UnfencedMethods: protocol.ListUnfencedMethods(),
 		Logger: process.logger, Registerer: process.metrics,
 	})
 	if err != nil {
@@ -152,7 +154,7 @@ func (process *process) run(ctx context.Context) (err error) {
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
 		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
-		IsSuperseded:    process.agent.IsSuperseded,
+		CheckFence:      process.agent.CheckFence,
 		MaxStorageRatio: configuration.Heat.MaxStorageRatio,
 		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: halfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,

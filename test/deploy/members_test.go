@@ -3,11 +3,9 @@
 package deploy
 
 import (
-	"net/http"
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -73,31 +71,4 @@ func TestProcessesMoveAndWeightsChange(t *testing.T) {
 		t.Errorf("no slot follows the weight:\n%s", plan)
 	}
 	operator.checkVideos()
-}
-
-func TestNodeThatWasPausedDuringItsMoveStopsServing(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Deploy(t, testcluster.Options{})
-	video := cluster.Upload(testcluster.GenerateContent(1000))
-	paused := cluster.Nodes[1]
-	paused.SendSignal(syscall.SIGSTOP)
-	cluster.Nodes = slices.Delete(cluster.Nodes, 1, 2)
-	moved := cluster.AppendNode(paused.Name, paused.Region)
-	moved.ExtraArguments = []string{"--set=storage.fast_directories=" + t.TempDir(), "--set=storage.capacity_directories=" + t.TempDir()}
-	t.Cleanup(moved.Kill) // Before those directories are removed.
-	cluster.WriteTopology()
-	cluster.Run("cluster", "set-address", "topology.toml", moved.Name, "--yes")
-	cluster.Run("init", "topology.toml", "--update")
-	moved.Format("--replace")
-	cluster.Start(moved)
-	paused.SendSignal(syscall.SIGCONT)
-
-	testcluster.WaitUntil(t, "the former process fails its health check", func() error {
-		_, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: paused.URL + "/healthz"}, http.StatusServiceUnavailable)
-		return err
-	})
-	cluster.Send(testcluster.Request{Method: http.MethodGet, URL: paused.URL + "/v1/videos/" + video.ID}, http.StatusServiceUnavailable)
-	upload := testcluster.Request{Method: http.MethodPost, URL: paused.URL + "/v1/videos", Token: cluster.GetToken("upload"), Body: video.Content}
-	cluster.Send(upload, http.StatusServiceUnavailable)
-	testcluster.WaitUntil(t, "the new process serves", func() error { return cluster.CheckVideo(moved.URL, video) })
 }

@@ -33,7 +33,8 @@ type Options struct {
 	Signer       *videoid.Signer
 	IsAdminToken func(token string) bool
 	Metrics      prometheus.Gatherer
-	Audit        *audit.Log // may be nil
+	Audit        *audit.Log   // may be nil
+	CheckFence   func() error // as in datapath.Options; may be nil
 }
 
 type server struct {
@@ -73,7 +74,7 @@ func NewHandler(options Options) http.Handler {
 	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	public.Handle("GET "+dashboard.Path, dashboard.NewHandler(func() string { return server.describeSelf().URL }))
 	public.HandleFunc("GET "+strings.TrimSuffix(dashboard.Path, "/"), redirectToDashboard)
-	api := server.auditChanges(protected, server.requireToken(protected))
+	api := server.auditChanges(protected, server.requireToken(server.refuseIfFenced(protected)))
 	public.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/" && strings.Contains(request.Header.Get("Accept"), "text/html") {
 			redirectToDashboard(writer, request)
@@ -127,6 +128,21 @@ func (server server) requireToken(next http.Handler) http.Handler {
 		// An import may take longer than anonymousTimeout. Only a test recorder lacks deadlines.
 		controller := http.NewResponseController(writer)
 		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// refuseIfFenced keeps a former process, whose records no peer can find, from answering for its node.
+func (server server) refuseIfFenced(next http.Handler) http.Handler {
+	if server.CheckFence == nil {
+		return next
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := server.CheckFence(); err != nil {
+			writer.Header().Set("Connection", "close") // Otherwise net/http first waits for the body.
+			httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
+			return
+		}
 		next.ServeHTTP(writer, request)
 	})
 }

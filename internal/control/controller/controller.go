@@ -12,6 +12,7 @@
 //     of a higher generation stops its member and joins that generation's cluster.
 //   - A member whose log is empty or known to be outdated never votes: it rejoins as a learner.
 //   - A log is resumed only by the process that a majority of the controllers reaches at that controller's address.
+//   - A process stops its member once it is not the one at that address. A move also removes the member from etcd.
 package controller
 
 import (
@@ -22,7 +23,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/controller/liveness"
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/control/settings"
@@ -90,6 +91,8 @@ type controller struct {
 	session   atomic.Pointer[session]   // nil while etcd is not running
 	lastRound atomic.Pointer[pollRound] // never nil
 	diskSpace atomic.Pointer[protocol.DiskSpace]
+	// refuser is the last peer that has refused a call since the last check of this process's address, or nil.
+	refuser atomic.Pointer[string]
 	// waitReason says why session is nil.
 	waitReason atomic.Pointer[string]
 	// changeMutex serializes this process's map changes, which would otherwise conflict.
@@ -159,6 +162,10 @@ func (c *controller) newTransport(getRouteMap func() *clustermap.Map) (*rpc.Tran
 		GetEpoch:         func() uint64 { return uint64(c.store.GetMap().Epoch) },
 		GetFormatVersion: func() clustermap.FormatVersion { return c.store.GetMap().FormatVersion },
 		Handler:          c.handleRPC,
+		OnRefusal:        func(peer string) { c.refuser.Store(&peer); c.mapChanges.Fire() },
+		UnfencedMethods:  protocol.ListUnfencedMethods(),
+		// A replacement calls only some controllers, so the others cannot wait for it to reveal its predecessor.
+		MaxCallerSilence: liveness.HeartbeatWindow,
 		Logger:           c.logger,
 	})
 }
@@ -285,8 +292,8 @@ func (c *controller) getState() protocol.ControllerState {
 		state.Problem = errBehind.Error()
 	case !round.isSampleSufficient:
 		state.Problem = errUnverified.Error()
-	case slices.ContainsFunc(active.ListVoters(), func(name string) bool { return !c.isController(name) }):
-		state.Problem = "the quorum still counts a removed controller"
+	case active.HasFormerVoter(c.store.GetMap()):
+		state.Problem = "the quorum still counts a removed or moved controller"
 	}
 	return state
 }

@@ -15,7 +15,7 @@ import (
 
 // The map says which controllers exist, and etcd's membership follows it. An operator's command is therefore one
 // commit, which no interruption can leave half done. An added controller joins as a learner when it starts, exactly
-// as one that has lost its disk. The leader removes or updates the etcd members that differ from the map.
+// as one that has lost its disk. The leader removes the etcd members that differ from the map, so a moved one rejoins.
 
 // maxControllerCount bounds additions, because every controller polls every other.
 const maxControllerCount = 15

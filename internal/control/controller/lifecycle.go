@@ -91,6 +91,13 @@ func (c *controller) superviseSession(ctx context.Context, active *session) erro
 		c.logger.Warn("the controllers were recovered; joining the new generation", "generation", generation)
 		return c.stopSession()
 	}
+	if refuser := c.refuser.Swap(nil); refuser != nil {
+		if err := c.checkOwnAddress(ctx, refuser); err != nil && ctx.Err() == nil {
+			c.logger.Error("stopping etcd", "reason", err)
+			c.waitReason.Store(new(err.Error()))
+			return c.stopSession()
+		}
+	}
 	if err := c.publishLocalMap(ctx, active); err != nil && ctx.Err() == nil {
 		c.logger.Error("cannot publish the cluster map", "error", err)
 	}
@@ -108,14 +115,13 @@ func (c *controller) publishLocalMap(ctx context.Context, active *session) error
 // startSession makes one attempt to resume or to join. It returns only the errors that end the process.
 func (c *controller) startSession(ctx context.Context) error {
 	generation := c.store.GetMap().Epoch.GetGeneration()
-	request := pollRequest{Generation: generation}
 	var err error
 	if !c.isController(c.configuration.Name) {
 		err = errRemoved
-	} else if !c.directory.hasMember(generation) {
+	} else if err = c.checkOwnAddress(ctx, c.refuser.Swap(nil)); err == nil && c.directory.hasMember(generation) {
+		err = c.resumeSession(generation, c.pollControllers(ctx, pollRequest{Generation: generation}))
+	} else if err == nil {
 		err = c.joinOrFoundSession(ctx, generation)
-	} else if err = c.checkOwnAddress(ctx, request); err == nil {
-		err = c.resumeSession(generation, c.pollControllers(ctx, request))
 	}
 	if errors.Is(err, etcdmember.ErrUnusable) {
 		return err
@@ -126,14 +132,27 @@ func (c *controller) startSession(ctx context.Context) error {
 	return nil
 }
 
-// checkOwnAddress fails if another process with this controller's certificate answers at its address in the map.
-// A failed call is no error: behind NAT or a proxy, a controller may be unable to reach its own address.
-func (c *controller) checkOwnAddress(ctx context.Context, request pollRequest) error {
-	reply, err := protocol.Call[pollReply](ctx, c.transport, c.configuration.Name, protocol.MethodPoll, pollTimeout, request)
-	if err == nil && reply.Incarnation != c.incarnation {
-		return fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it is a clone", c.configuration.Name, c.getOwnAddress())
+// checkOwnAddress fails if another process with this controller's certificate answers at its address in the map. Behind NAT
+// or a proxy none may answer, which is an error only if refuser has refused a call and no majority answers this process's polls.
+func (c *controller) checkOwnAddress(ctx context.Context, refuser *string) error {
+	if refuser != nil {
+		c.store.FetchNewerMap(ctx, c.transport, *refuser)
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	switch isOwn, err := c.transport.CheckOwnAddress(ctx); {
+	case err == nil && !isOwn:
+		return fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it is a clone, or was moved or replaced",
+			c.configuration.Name, c.getOwnAddress())
+	case err != nil && refuser != nil && len(c.lastRound.Load().replies)*2 <= len(c.store.GetMap().Controllers):
+		return c.newUnreachedError()
 	}
 	return nil
+}
+
+func (c *controller) newUnreachedError() error {
+	return fmt.Errorf("waiting for a majority of the controllers to reach this process at address=%s; "+
+		"if this lasts, it is a clone, was moved or replaced, or has moved without `coralreel cluster move-controller`", c.getOwnAddress())
 }
 
 func (c *controller) getOwnAddress() string {
@@ -151,8 +170,7 @@ func (c *controller) resumeSession(generation uint64, replies map[string]pollRep
 	case action == actionWait:
 		return errNoMajority
 	case !isReachedByMajority(c.incarnation, replies, controllerCount):
-		return fmt.Errorf("waiting for a majority of the controllers to reach this process at address=%s; "+
-			"if this lasts, it is a clone, or has moved without `coralreel cluster move-controller`", c.getOwnAddress())
+		return c.newUnreachedError()
 	case action == actionJoin:
 		return errors.Join(fmt.Errorf("the log ends at index=%d and is outdated, so this controller will rejoin", lastIndex), c.directory.invalidateMember())
 	default:

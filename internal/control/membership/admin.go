@@ -152,7 +152,7 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 		}
 	}
 	plan, err := a.callController(ctx, protocol.MethodChange, protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller})
-	if err == nil && plan.IsApplied && request.RemoveController != "" {
+	if err == nil && plan.IsApplied && (request.RemoveController != "" || request.MoveController != nil) {
 		err = a.waitForControllerRemoval(ctx, plan.NextEpoch)
 	}
 	return plan, err

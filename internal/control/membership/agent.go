@@ -24,6 +24,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/settings"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -58,7 +59,6 @@ type Agent struct {
 	name               string
 	index              clustermap.NodeIndex
 	region             int
-	initialAddress     string // in the map that Open loaded
 	store              *mapstore.Store
 	logger             *slog.Logger
 	canStore           func() bool
@@ -71,7 +71,7 @@ type Agent struct {
 	moveEnds       atomic.Pointer[[]placement.MoveEnd]
 	freeBytes      atomic.Pointer[int64]
 	storedBytes    atomic.Int64
-	isSuperseded   atomic.Bool
+	fence          fenceState
 	isMeasuring    atomic.Bool
 	confirmedEpoch atomic.Uint64
 	isRelayed      prometheus.Gauge
@@ -111,7 +111,7 @@ func Open(options Options) (*Agent, error) {
 			options.NodeName, current.Epoch, options.BootstrapMapPath)
 	}
 	agent.store, agent.index, agent.region = store, index, current.Nodes[index].Region
-	agent.initialAddress = current.Nodes[index].Address
+	agent.fence.trigger = wait.NewTrigger()
 	agent.registerMetrics(promauto.With(options.Registerer))
 	return agent, nil
 }

@@ -21,7 +21,6 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 	announcements := make(chan announcement, 1)
 	var background sync.WaitGroup
 	background.Go(func() { a.fetchAnnouncedMaps(ctx, announcements) })
-	background.Go(func() { a.watchOwnAddress(ctx, caller) })
 	defer background.Wait()
 	defer close(announcements)
 
@@ -70,12 +69,15 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	if a.countUploads != nil {
 		heartbeat.UploadCount = a.countUploads()
 	}
+	isAccepted := false
+	defer func() { a.fence.isHeartbeatAccepted.Store(isAccepted) }()
 	for _, controller := range orderControllers(current, a.index) {
 		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)
 		if err != nil {
 			a.logger.Debug("heartbeat failed", "controller", controller, "error", err)
 			continue
 		}
+		isAccepted = true
 		if reply.Epoch > current.Epoch {
 			select {
 			case announcements <- announcement{controller: controller, epoch: reply.Epoch}:

@@ -67,7 +67,7 @@ func (a *Agent) waitForControllerRemoval(ctx context.Context, epoch clustermap.E
 	}
 	for !slices.ContainsFunc(a.GetControllerStatus(ctx).Controllers, hasCompletedRemoval) {
 		if !wait.Sleep(ctx, retryInterval) {
-			return fmt.Errorf("the map at epoch=%d has removed the controller, but no leader has confirmed the smaller quorum: "+
+			return fmt.Errorf("the map at epoch=%d has removed or moved the controller, but no leader has confirmed the smaller quorum: "+
 				"stop no other controller until `coralreel cluster show` lists no problem", epoch)
 		}
 	}

@@ -44,6 +44,8 @@ type Options struct {
 	HasReplica func(id videoid.ID) bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
+	// CheckFence is the part of CheckServable that a cache hit needs too.
+	CheckFence func() error
 	// AwaitEvidence returns nil once a lookup permits a read of the video's data of generation.
 	AwaitEvidence func(ctx context.Context, id videoid.ID, generation cache.Generation) error
 }
@@ -154,6 +156,9 @@ func (reader *Reader) skipCachedChunks(id videoid.ID, index, lastChunk int) (unc
 
 // GetCachedChunk returns a chunk from memory, and never blocks. It misses if the read needs a lookup.
 func (reader *Reader) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
+	if reader.CheckFence() != nil {
+		return cache.Chunk{}, false
+	}
 	chunk, isCached := reader.Cache.Get(id, index)
 	if isCached && reader.Freshness.NeedsEvidence(chunk.Generation) && !reader.Freshness.PermitsRead(id, chunk.Generation, time.Now()) {
 		chunk.Release()

@@ -39,7 +39,7 @@ func TestCancelDropsTheUnsentPartOfAResponse(t *testing.T) {
 	}})
 	cluster.insertLink("server", time.Millisecond)
 	client := cluster.startTransport("client", Options{})
-	cluster.routes.Store("client", Route{IsCrossRegion: true})
+	cluster.routes.Store("client", Route{Address: cluster.getAddress("client"), IsCrossRegion: true})
 	cancel := client.Send(Request{Peer: "server", Timeout: testTimeout}, func(Response) {})
 	testsupport.WaitUntil(t, testTimeout, "the response starts", func() bool { return readMetric(t, server.metrics.crossRegionBytes) > 1<<20 })
 	cancel()

@@ -16,8 +16,11 @@ type session struct {
 	socket *socket
 	// formatVersion is the highest one that both processes support.
 	formatVersion clustermap.FormatVersion
-	// dialedAddress is empty for an accepted connection.
+
+	// The remaining fields are zero for an accepted connection.
 	dialedAddress string
+	dialedAt      instant
+	incarnation   uint64 // of the server, from its first pong; guarded by the peer's mutex
 }
 
 // sliceBytes is what one job reads or writes before the jobs of other connections get their turn.

@@ -53,7 +53,15 @@ func (transport *Transport) runHandshake(ctx context.Context, raw net.Conn, isCr
 
 // dial connects until ctx ends. It also returns the duration of the TLS handshake, which is an upper bound of the round trip.
 func (peer *peer) dial(ctx context.Context, route Route) (*session, time.Duration, error) {
-	transport := peer.transport
+	handshakeCtx, cancel := context.WithCancel(peer.transport.networkContext)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { wait.Sleep(handshakeCtx, handshakeGracePeriod); cancel() })()
+	return peer.dialUntil(ctx, handshakeCtx, route)
+}
+
+// dialUntil is dial with separate contexts for the TCP connection and for the handshake.
+func (peer *peer) dialUntil(ctx, handshakeCtx context.Context, route Route) (*session, time.Duration, error) {
+	transport, dialedAt := peer.transport, peer.transport.readClock()
 	dialer := net.Dialer{KeepAlive: -1} // newSocket sets it
 	if sourceAddress := transport.options.SourceAddress; sourceAddress != "" {
 		source, err := netip.ParseAddr(sourceAddress)
@@ -72,9 +80,6 @@ func (peer *peer) dial(ctx context.Context, route Route) (*session, time.Duratio
 	if err != nil {
 		return nil, 0, err
 	}
-	handshakeCtx, cancel := context.WithCancel(transport.networkContext)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { wait.Sleep(handshakeCtx, handshakeGracePeriod); cancel() })()
 	startedAt := transport.readClock()
 	peer.answerDueAt.Store(int64(startedAt + slowProbeInterval))
 	defer peer.answerDueAt.CompareAndSwap(int64(startedAt+slowProbeInterval), 0)
@@ -83,7 +88,7 @@ func (peer *peer) dial(ctx context.Context, route Route) (*session, time.Duratio
 	if err != nil {
 		return nil, 0, err
 	}
-	established.dialedAddress = route.Address
+	established.dialedAddress, established.dialedAt = route.Address, dialedAt
 	return established, transport.readClock() - startedAt, nil
 }
 

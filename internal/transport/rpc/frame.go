@@ -21,7 +21,8 @@ import (
 //	     4    4  payload bytes, at most maxPayloadBytes
 //	     8    4  message bytes, at most MaxMessageBytes
 //	    12    8  call ID, unique on the connection; in a ping and its pong, the sender's timestamp
-//	    20    8  the sender's map epoch; in a pong, its incarnation; in a frameExpire, the call's timeout in nanoseconds
+//	    20    8  the sender's map epoch; in a pong and in a connection's first ping, its incarnation;
+//	             in a frameExpire, the call's timeout in nanoseconds
 //
 // A message with more bytes than its first payload continues in frameContinuation frames of the
 // same call ID, between which frames of other messages may appear.

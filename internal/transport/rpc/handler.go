@@ -32,14 +32,11 @@ func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
 		return
 	}
 	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
-	source.peer.calledAt.Store(int64(handler.startedAt))
-	switch {
-	case transport.options.Dispatcher == nil || len(request.body) > eventloop.MaxInlineBytes:
-		transport.workers.Go(handler.runHandler)
-	case loop == nil:
-		source.session.socket.GetLoop().Post(handler)
-	default:
-		handler.RunOnLoop(loop)
+	source.peer.recordCall(handler.startedAt)
+	if handler.isAdmitted() {
+		handler.dispatchRequest(loop)
+	} else {
+		transport.workers.Go(handler.dispatchAfterAdmission)
 	}
 	// Most requests are answered by now. The connection's next frame, which may cancel this one, is read only afterwards.
 	source.handlerMutex.Lock()
@@ -48,6 +45,26 @@ func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
 		handler.isListed = true
 		source.handlers[request.callID] = handler
 	}
+}
+
+// dispatchRequest never blocks. loop is the caller's, or nil.
+func (handler *runningHandler) dispatchRequest(loop *eventloop.Loop) {
+	switch transport := handler.source.transport; {
+	case transport.options.Dispatcher == nil || len(handler.request.body) > eventloop.MaxInlineBytes:
+		transport.workers.Go(handler.runHandler)
+	case loop == nil:
+		handler.source.session.socket.GetLoop().Post(handler)
+	default:
+		handler.RunOnLoop(loop)
+	}
+}
+
+func (handler *runningHandler) dispatchAfterAdmission() {
+	if err := handler.waitForAdmission(); err != nil {
+		handler.SendResponse(nil, nil, err)
+		return
+	}
+	handler.dispatchRequest(nil)
 }
 
 func (handler *runningHandler) getIncoming() Incoming {

@@ -8,7 +8,7 @@ import "errors"
 var errPeerMoved = errors.New("its address has changed")
 
 // DisconnectMovedPeers closes the connections to each peer that Options.Resolve now finds at another address, and fails
-// their calls with ErrPeerDown. Call it after every change of the routes.
+// their calls with ErrPeerDown. Their requests are refused until they answer there. Call it after every change of the routes.
 func (transport *Transport) DisconnectMovedPeers() {
 	for _, known := range transport.listPeers() {
 		reportFailures(known.disconnectIfMoved())
@@ -18,6 +18,9 @@ func (transport *Transport) DisconnectMovedPeers() {
 func (peer *peer) disconnectIfMoved() []failure {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
+	if route, _ := peer.transport.options.Resolve(peer.name); route.Address != peer.location.address {
+		peer.locatedIncarnation.Store(0)
+	}
 	for _, open := range peer.connections {
 		if open != nil && open.session != nil && peer.hasMoved(open.session) {
 			return peer.markDownLocked(errPeerMoved, nil)

@@ -44,7 +44,9 @@ type outbound struct {
 }
 
 func newOutbound(owner *peer, class Class, now instant) *outbound {
-	return &outbound{connection: newConnection(owner.transport), peer: owner, class: class, usedAt: now, lastReceivedAt: now}
+	created := &outbound{connection: newConnection(owner.transport), peer: owner, class: class, usedAt: now, lastReceivedAt: now}
+	created.enqueueControl(header{frameType: framePing, epoch: owner.transport.incarnation}) // It precedes every request.
+	return created
 }
 
 // addCallLocked takes over body, and enqueues the request.
@@ -101,10 +103,13 @@ func (target *outbound) handleMessage(loop *eventloop.Loop, incoming message) er
 			err = errRequestBudget
 			target.dropMessage(incoming.callID)
 			target.scheduleFlush(loop)
+		} else if err.Error() == ErrRefused.Error() {
+			err = ErrRefused
+			target.transport.options.OnRefusal(target.peer.name)
 		}
 		target.completeCall(loop, incoming.callID, Response{Epoch: incoming.epoch, Err: err})
 	case framePong:
-		return target.handlePong(instant(incoming.callID), incoming.epoch)
+		reportFailures(target.handlePong(instant(incoming.callID), incoming.epoch))
 	default:
 		return fmt.Errorf("%w: frameType=%d from a server", errProtocol, incoming.frameType)
 	}
@@ -133,10 +138,16 @@ func (target *outbound) completeCall(loop *eventloop.Loop, callID uint64, respon
 	}
 }
 
-func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error {
+func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) (failures []failure) {
 	now, peer := target.transport.readClock(), target.peer
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
+	if target.session.incarnation == 0 {
+		failures = peer.recordLocationLocked(target.session, incarnation)
+	}
+	if peer.connections[target.class] != target {
+		return failures
+	}
 	if pingSentAt > 0 {
 		queueDelay := peer.getQueueDelayLocked()
 		queueDelay.Store(int64(health.QueueDelay(queueDelay.Load()).AddSample(now - pingSentAt - peer.GetRoundTrip())))
@@ -154,7 +165,7 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error
 		peer.transport.preconnectTrigger.Fire()
 	}
 	target.recordAnswerLocked(now)
-	return nil
+	return failures
 }
 
 func (target *outbound) handleProgress(_ *eventloop.Loop, transferTime time.Duration) {

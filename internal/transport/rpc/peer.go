@@ -22,6 +22,8 @@ type peer struct {
 	isConnected atomic.Bool
 	checkAt     atomic.Int64 // the instant at which the monitor must call check, besides its sweeps
 
+	// locatedIncarnation is that of the process at the peer's address, or 0 if it is unknown. It is written under mutex.
+	locatedIncarnation atomic.Uint64
 	// calledAt is the instant of the latest request from the peer.
 	calledAt atomic.Int64
 	// sendProgressAt is the instant of the latest report that a large request is arriving at the peer.
@@ -48,6 +50,7 @@ type peer struct {
 	downAt         instant // from which the backoff of probes grows
 	nextProbeAt    instant
 	probeCount     int
+	location       location
 }
 
 func newPeerDownError(peerName string, cause error) error {
@@ -111,6 +114,9 @@ func (peer *peer) Send(request Request, done func(Response)) (cancel func()) {
 
 // startCall returns an error only if done will never run.
 func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(), err error) {
+	if peer.transport.isMethodFenced(request.Method) {
+		return nil, ErrFenced
+	}
 	body := peer.transport.buffers.getVector()
 	request.Encode(body)
 	if request.Timeout <= 0 || request.Method == methodCancel || request.Class >= classCount || body.GetSizeBytes() > MaxMessageBytes {

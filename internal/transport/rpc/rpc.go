@@ -8,6 +8,7 @@
 //     event loop, so it must not block.
 //   - A request is sent at most once. After an error other than *RemoteError, the handler may or may
 //     not have run, and may still run.
+//   - A request is handled only if its sender is the process that answers at its address. See fencing.go.
 //   - Calls are not ordered: handlers run concurrently, and small messages overtake large ones.
 //   - Health only affects cost. It rises only while a ping or a handshake is unanswered and this
 //     process is running, so neither a slow handler nor a local pause changes it.
@@ -223,6 +224,12 @@ type Options struct {
 	// OnRecovery runs on its own goroutine when a peer answers again after health.Unresponsive or
 	// health.Down, or has restarted.
 	OnRecovery func(peer string)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// OnRefusal runs when a call fails with ErrRefused, and must not block.
+	OnRefusal func(peer string)
+	// UnfencedMethods are served to any process of the cluster, whether or not it answers at its address.
+	UnfencedMethods []uint8
+	// MaxCallerSilence, if positive, is the time without a request after which a caller's address is verified again.
+	MaxCallerSilence time.Duration
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/congestion"
@@ -67,7 +68,7 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 	}
 	source := &inbound{
 		connection: newConnection(transport), peer: transport.getPeer(secrets.GetPeerName(established.tls.ConnectionState())),
-		handlers: map[uint64]*runningHandler{},
+		handlers: map[uint64]*runningHandler{}, acceptedAt: transport.readClock(),
 	}
 	source.input.admitRequest = source.admitRequest
 	source.resolveRegion(established.socket)
@@ -82,7 +83,9 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 // inbound is the server side of a connection.
 type inbound struct {
 	*connection
-	peer *peer
+	peer        *peer
+	acceptedAt  instant
+	incarnation atomic.Uint64 // of the caller, from its first ping
 
 	handlerMutex sync.Mutex
 	handlers     map[uint64]*runningHandler // by call ID
@@ -134,6 +137,7 @@ func (source *inbound) handleMessage(loop *eventloop.Loop, incoming message) err
 			source.scheduleFlush(loop)
 		}
 	case framePing:
+		source.incarnation.CompareAndSwap(0, incoming.epoch)
 		source.resolveRegion(source.session.socket)
 		source.sendPong(loop, incoming.callID)
 	default:

@@ -37,6 +37,7 @@ type Transport struct {
 
 	requestBudget *semaphore.Weighted // of requestBudgetBytes
 
+	isFenced     atomic.Bool
 	handlerCount atomic.Int32
 	probeCount   atomic.Int32        // dials to peers that are down
 	outageProbes *semaphore.Weighted // those of them after a longOutage
@@ -93,6 +94,9 @@ func applyDefaults(options Options) Options {
 	}
 	if options.OnRecovery == nil {
 		options.OnRecovery = func(string) {}
+	}
+	if options.OnRefusal == nil {
+		options.OnRefusal = func(string) {}
 	}
 	if options.Handler == nil {
 		options.Handler = func(context.Context, Incoming) ([]byte, error) { return nil, errors.New("peer serves no calls") }

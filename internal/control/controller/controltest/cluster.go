@@ -214,8 +214,10 @@ func (c *Cluster) StartNode(name string) *Node {
 	testsupport.RequireSuccess(c.t, err)
 	transport, err := rpc.NewTransport(rpc.Options{
 		Credentials: credentials, Resolve: agent.Resolve, Handler: agent.HandleRPC, GetEpoch: func() uint64 { return uint64(agent.GetMap().Epoch) },
+		UnfencedMethods: protocol.ListUnfencedMethods(),
 	})
 	testsupport.RequireSuccess(c.t, err)
+	agent.Subscribe(func(*clustermap.Map) { transport.DisconnectMovedPeers() })
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = transport.Serve(listener) }) // It ends with Close.

@@ -73,6 +73,9 @@ func TestMembersFollowOnlyTheStoredMap(t *testing.T) {
 	afterMove.Controllers[1].PeerURL = movedURL
 	expectPeerURLs(afterMove, leader.PeerURL, learner.PeerURL)
 	requireSuccess(t, member.SwapMap(t.Context(), bootstrap.Epoch, afterMove))
+	expectPeerURLs(afterMove, leader.PeerURL) // The former member ID is removed, so the moved controller must rejoin.
+	_, err = member.Admit(t.Context(), afterMove.Controllers[1])
+	requireSuccess(t, err)
 	expectPeerURLs(afterMove, leader.PeerURL, movedURL)
 
 	afterRemoval := membershiptest.AdvanceMap(afterMove)

@@ -33,7 +33,8 @@ func (m *Member) ListMemberIDs() (ids []uint64) {
 	return ids
 }
 
-// ReconcileMembers removes the members that are not controllers of current, and gives the others their peer URLs there.
+// ReconcileMembers removes the members that are not controllers of current, or have another peer URL there. A moved
+// controller rejoins under a new member ID, so its former process cannot vote even if its directory was copied.
 // It does nothing if the stored map is not current.
 func (m *Member) ReconcileMembers(ctx context.Context, current *clustermap.Map) error {
 	m.reconfigurationMutex.Lock()
@@ -46,24 +47,28 @@ func (m *Member) ReconcileMembers(ctx context.Context, current *clustermap.Map) 
 		return err
 	}
 	for _, member := range members {
-		if err := m.reconcileMember(ctx, current, *member); err != nil {
-			return fmt.Errorf("change etcd member: name=%s epoch=%d: %w", member.Name, current.Epoch, err)
+		if isCurrentMember(current, member) {
+			continue
+		}
+		if _, err := m.server.RemoveMember(ctx, uint64(member.ID)); err != nil {
+			return fmt.Errorf("remove etcd member: name=%s epoch=%d: %w", member.Name, current.Epoch, err)
 		}
 	}
 	return nil
 }
 
-func (m *Member) reconcileMember(ctx context.Context, current *clustermap.Map, member membership.Member) error {
+// HasFormerVoter reports whether ReconcileMembers has yet to remove a voter.
+func (m *Member) HasFormerVoter(current *clustermap.Map) bool {
+	return slices.ContainsFunc(m.server.Cluster().Members(), func(member *membership.Member) bool {
+		return !member.IsLearner && !isCurrentMember(current, member)
+	})
+}
+
+func isCurrentMember(current *clustermap.Map, member *membership.Member) bool {
 	index, isController := protocol.FindController(current, member.Name)
 	if !isController {
-		_, err := m.server.RemoveMember(ctx, uint64(member.ID))
-		return err
+		return false
 	}
 	peerURLs, err := parsePeerURL(current.Controllers[index])
-	if err != nil || slices.Equal(member.PeerURLs, peerURLs.StringSlice()) {
-		return err
-	}
-	member.PeerURLs = peerURLs.StringSlice()
-	_, err = m.server.UpdateMember(ctx, member)
-	return err
+	return err == nil && slices.Equal(member.PeerURLs, peerURLs.StringSlice())
 }

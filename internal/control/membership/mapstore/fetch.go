@@ -14,6 +14,7 @@ import (
 
 const (
 	fetchTimeout = 10 * time.Second
+	epochTimeout = 1500 * time.Millisecond
 	// coalesceTimeout is how long a caller waits for a fetch from another peer before it starts its own.
 	coalesceTimeout = 250 * time.Millisecond
 	// maxFetchCount bounds the concurrent fetches.
@@ -58,6 +59,18 @@ func (s *Store) CatchUp(ctx context.Context, caller rpc.Caller, peer string, epo
 		}
 	}
 	return nil
+}
+
+// FetchNewerMap installs the map of peer if that is newer, and reports whether peer has answered.
+func (s *Store) FetchNewerMap(ctx context.Context, caller rpc.Caller, peer string) (hasAnswered bool) {
+	state, err := protocol.Call[protocol.MapState](ctx, caller, peer, protocol.MethodGetEpoch, epochTimeout, struct{}{})
+	if err != nil {
+		return false
+	}
+	if err := s.CatchUp(ctx, caller, peer, state.Epoch); err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("cannot update the cluster map", "error", err)
+	}
+	return true
 }
 
 func (s *Store) checkFetch(finished *fetch, epoch clustermap.Epoch) error {

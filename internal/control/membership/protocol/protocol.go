@@ -40,6 +40,12 @@ const (
 	MethodJoin uint8 = 121
 )
 
+// ListUnfencedMethods returns the rpc.Options.UnfencedMethods of every process. Through them a former process learns that it
+// has moved, and a controller whose map has outdated addresses is recovered.
+func ListUnfencedMethods() []uint8 {
+	return []uint8{MethodFetchMap, MethodGetEpoch, MethodGetState, MethodRecover}
+}
+
 // HeartbeatInterval is the period of node heartbeats.
 const HeartbeatInterval = time.Second
 

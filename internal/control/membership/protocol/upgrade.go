@@ -10,7 +10,7 @@ type MapState struct {
 	EpochMessage
 	FormatVersion       clustermap.FormatVersion `json:"format_version"`        // Of the process's map.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version"` // Of the process's release.
-	Incarnation         uint64                   `json:"incarnation"`           // Random for each run of the process.
+	Incarnation         uint64                   `json:"incarnation"`           // Random for each run. Only release 0.5.0 reads it.
 }
 
 // Preparation asks a process to keep the releases that do not support FormatVersion from starting on its disks.

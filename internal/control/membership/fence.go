@@ -1,0 +1,119 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+// A node is the process that answers at its address in the map. Its peers refuse any other one (package rpc), which here
+// stops itself too. Nothing is stored: every start repeats the check, and disks that move to the address serve again.
+
+// minCheckInterval separates the checks that refusals start.
+const minCheckInterval = 200 * time.Millisecond
+
+// ErrFenced is the answer of a process that is not the one at its node's address.
+var ErrFenced = errors.New("this process is not the one at its node's address")
+
+// fenceState belongs to UpdateFence, except for its atomic fields and its trigger.
+type fenceState struct {
+	err                 atomic.Pointer[error]
+	refuser             atomic.Pointer[string] // the last peer that has refused a call since the last check, or nil
+	isHeartbeatAccepted atomic.Bool            // by any controller, in the last round
+	trigger             wait.Trigger
+
+	checkedAddress string
+	// wasLocated is true once this process has answered at its address, and isSuperseded once another has done so afterwards.
+	wasLocated, isSuperseded bool
+}
+
+// CheckFence returns ErrFenced while this process must answer no client. It is one atomic load.
+func (a *Agent) CheckFence() error {
+	if err := a.fence.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// HandleRefusal implements rpc.Options.OnRefusal.
+func (a *Agent) HandleRefusal(peer string) {
+	a.fence.refuser.Store(&peer)
+	a.fence.trigger.Fire()
+}
+
+// MaintainFence calls UpdateFence after a refusal or a change of the address, and while the process is fenced, until ctx ends.
+// It fails if a superseded process regains the address, because only a start checks which writes its disks have missed.
+func (a *Agent) MaintainFence(ctx context.Context, transport *rpc.Transport) error {
+	fence := &a.fence
+	a.Subscribe(func(*clustermap.Map) { fence.trigger.Fire() })
+	for {
+		if a.CheckFence() != nil || fence.refuser.Load() != nil || a.getAddress() != fence.checkedAddress {
+			if a.UpdateFence(ctx, transport) && fence.isSuperseded {
+				return fmt.Errorf("address=%s leads to this process again, after another one has run there: start it with --replace", fence.checkedAddress)
+			}
+			wait.Sleep(ctx, minCheckInterval)
+		}
+		if a.CheckFence() == nil {
+			fence.trigger.WaitForRequest(ctx)
+		} else {
+			wait.Sleep(ctx, protocol.HeartbeatInterval)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// UpdateFence dials the node's address, and reports whether this process answers there. Its calls must not overlap.
+func (a *Agent) UpdateFence(ctx context.Context, transport *rpc.Transport) (isOwn bool) {
+	fence, refuser := &a.fence, a.fence.refuser.Swap(nil)
+	if refuser != nil {
+		a.store.FetchNewerMap(ctx, transport, *refuser)
+	} else if a.CheckFence() != nil {
+		// No heartbeat announces a map now, and this one may be so old that its address is that of a former process.
+		for _, controller := range orderControllers(a.GetMap(), a.index) {
+			if a.store.FetchNewerMap(ctx, transport, controller) {
+				break
+			}
+		}
+	}
+	fence.checkedAddress = a.getAddress()
+	dialCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	isOwn, err := transport.CheckOwnAddress(dialCtx)
+	switch {
+	case fence.isSuperseded || ctx.Err() != nil:
+	case err == nil && !isOwn:
+		fence.isSuperseded = fence.wasLocated
+		transport.SetFenced(true)
+		a.setFence("the node has moved or was replaced, and another process runs at its new address: stop this one")
+	case isOwn || fence.isHeartbeatAccepted.Load():
+		fence.wasLocated = true
+		transport.SetFenced(false)
+		if fence.err.Swap(nil) != nil {
+			a.logger.Info("this process is the one at its node's address, and serves again", "address", fence.checkedAddress)
+		}
+	case refuser != nil:
+		// The transport stays open for the heartbeats: behind NAT, only their acceptance ends this state.
+		a.setFence("its peers do not find it there: stop it if the node has moved or was replaced, and otherwise check the network")
+	default:
+		transport.SetFenced(false)
+	}
+	return isOwn
+}
+
+func (a *Agent) setFence(reason string) {
+	err := fmt.Errorf("%w: node=%s address=%s: %s", ErrFenced, a.name, a.fence.checkedAddress, reason)
+	if previous := a.fence.err.Swap(&err); previous == nil || (*previous).Error() != err.Error() {
+		a.logger.Error("refusing every request", "error", err)
+	}
+}
+
+func (a *Agent) getAddress() string { return a.GetMap().Nodes[a.index].Address }

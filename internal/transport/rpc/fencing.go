@@ -1,0 +1,223 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+// A certificate names a member, and a process that was moved or replaced still has it. The member is the one process that
+// answers at its address. So a connection begins with the caller's incarnation, and a server handles its requests only once a
+// connection that the server has dialed to that address has found the same incarnation (journal/fencing.md).
+
+const (
+	// dialWaitTimeout is how long a verification leaves the answer to a dial that is already in progress.
+	dialWaitTimeout = 500 * time.Millisecond
+	// verificationInterval follows a failed verification of a peer.
+	verificationInterval = 200 * time.Millisecond
+	// maxRepeatedWait bounds the wait of a request on a connection whose verification has failed before.
+	maxRepeatedWait = 500 * time.Millisecond
+)
+
+var (
+	// ErrRefused reports that the peer does not find the calling process at its address. It is recognized by its text.
+	ErrRefused = errors.New("the peer refuses this process, because it does not find it at its address in the cluster map")
+	// ErrFenced reports that SetFenced is in effect on either side of a call.
+	ErrFenced = errors.New("the process is fenced, because another one runs at its address in the cluster map")
+
+	errPeerReplaced = errors.New("another process answers at its address")
+)
+
+// location is what the dials have found at a peer's address. The peer's mutex guards it.
+type location struct {
+	address  string
+	dialedAt instant // start of the dial that found peer.locatedIncarnation at address
+
+	isVerifying bool
+	failedAt    instant       // start of the latest verification that did not find its caller
+	changes     chan struct{} // closed at the next change; nil while nobody waits
+}
+
+func (location *location) watchChanges() <-chan struct{} {
+	if location.changes == nil {
+		location.changes = make(chan struct{})
+	}
+	return location.changes
+}
+
+func (location *location) notifyChange() {
+	if location.changes != nil {
+		close(location.changes)
+		location.changes = nil
+	}
+}
+
+// SetFenced makes every call from or to this process fail with ErrFenced, except for Options.UnfencedMethods.
+func (transport *Transport) SetFenced(isFenced bool) { transport.isFenced.Store(isFenced) }
+
+func (transport *Transport) isMethodFenced(method uint8) bool {
+	return transport.isFenced.Load() && !slices.Contains(transport.options.UnfencedMethods, method)
+}
+
+// CheckOwnAddress dials this process's address, and reports whether this process answers there, and not another with its name.
+// It fails if none answers. Behind NAT that can also happen to the process that its peers find there.
+func (transport *Transport) CheckOwnAddress(ctx context.Context) (isOwn bool, err error) {
+	_, incarnation, err := transport.getPeer(transport.options.Credentials.GetName()).fetchIncarnation(ctx)
+	return incarnation == transport.incarnation, err
+}
+
+// fetchIncarnation uses a connection of its own, because an established one may lead to a former process.
+func (peer *peer) fetchIncarnation(ctx context.Context) (*session, uint64, error) {
+	route, isKnown := peer.transport.options.Resolve(peer.name)
+	if !isKnown {
+		return nil, 0, fmt.Errorf("%w: peer=%q", ErrUnknownPeer, peer.name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	established, _, err := peer.dialUntil(ctx, ctx, route)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer func() { _ = established.socket.Close() }()
+	probe, pongs := newConnection(peer.transport), make(pongReceiver, 1)
+	if !probe.attachSession(established, pongs) {
+		return nil, 0, ErrClosed
+	}
+	probe.enqueueControl(header{frameType: framePing})
+	probe.flush()
+	var incarnation uint64
+	select {
+	case incarnation = <-pongs:
+	case <-ctx.Done():
+	}
+	if incarnation == 0 {
+		return nil, 0, fmt.Errorf("no answer to a ping: peer=%q address=%s", peer.name, route.Address)
+	}
+	return established, incarnation, nil
+}
+
+// pongReceiver receives the incarnation in a connection's first frame, and is closed at the connection's end.
+type pongReceiver chan uint64
+
+func (pongs pongReceiver) handleMessage(_ *eventloop.Loop, incoming message) error {
+	pongs <- incoming.epoch
+	return ErrClosed
+}
+func (pongReceiver) handleProgress(*eventloop.Loop, time.Duration) {}
+func (pongs pongReceiver) handleEnd(error)                         { close(pongs) }
+
+// recordLocationLocked takes the first pong on established, and closes the connections to any other process of the peer.
+func (peer *peer) recordLocationLocked(established *session, incarnation uint64) (failures []failure) {
+	established.incarnation = incarnation
+	if established.dialedAt >= peer.location.dialedAt && !peer.hasMoved(established) {
+		peer.location.address, peer.location.dialedAt = established.dialedAddress, established.dialedAt
+		peer.locatedIncarnation.Store(incarnation)
+		peer.location.notifyChange()
+	}
+	located := peer.locatedIncarnation.Load()
+	for _, open := range peer.connections {
+		if located != 0 && open != nil && open.session != nil && open.session.incarnation != 0 && open.session.incarnation != located {
+			failures = open.removeLocked(newPeerDownError(peer.name, errPeerReplaced), failures)
+			peer.isRecoveryDue = true
+		}
+	}
+	return failures
+}
+
+// recordCall applies Options.MaxCallerSilence.
+func (peer *peer) recordCall(now instant) {
+	previousCallAt := instant(peer.calledAt.Swap(int64(now)))
+	if limit := peer.transport.options.MaxCallerSilence; limit > 0 && now-previousCallAt > limit {
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		if now-peer.location.dialedAt > limit {
+			peer.locatedIncarnation.Store(0)
+		}
+	}
+}
+
+// isAdmitted reports whether the request may be handled without waitForAdmission. Release 0.5.0 sends no incarnation.
+func (handler *runningHandler) isAdmitted() bool {
+	transport, incarnation := handler.source.transport, handler.source.incarnation.Load()
+	isLocated := incarnation == handler.source.peer.locatedIncarnation.Load() || incarnation == 0 || incarnation == transport.incarnation
+	return isLocated && !transport.isFenced.Load() || slices.Contains(transport.options.UnfencedMethods, handler.request.method)
+}
+
+// waitForAdmission returns ErrRefused once a verification that began after the request has not found its sender.
+func (handler *runningHandler) waitForAdmission() error {
+	source, peer, transport := handler.source, handler.source.peer, handler.source.transport
+	timer := time.NewTimer(maxRepeatedWait)
+	defer timer.Stop()
+	for minFailedAt := handler.startedAt; ; {
+		if transport.isMethodFenced(handler.request.method) {
+			return ErrFenced
+		}
+		// A new member may call before it is in the local map.
+		if _, isKnown := transport.options.Resolve(peer.name); !isKnown {
+			return nil
+		}
+		peer.mutex.Lock()
+		isAdmitted, hasFailed := handler.isAdmitted(), peer.location.failedAt >= minFailedAt
+		if !isAdmitted && !hasFailed && !peer.location.isVerifying {
+			peer.location.isVerifying = transport.startGoroutine(func() { peer.verifyCaller(source.incarnation.Load()) })
+		}
+		changes := peer.location.watchChanges()
+		peer.mutex.Unlock()
+		if isAdmitted {
+			return nil
+		}
+		if hasFailed {
+			return ErrRefused
+		}
+		select {
+		case <-changes:
+		case <-timer.C:
+			minFailedAt = source.acceptedAt
+		case <-transport.networkContext.Done():
+			return ErrClosed
+		}
+	}
+}
+
+// verifyCaller dials the peer's address, unless a dial in progress finds expectedIncarnation there.
+func (peer *peer) verifyCaller(expectedIncarnation uint64) {
+	transport := peer.transport
+	peer.mutex.Lock()
+	delay, changes := peer.location.failedAt+verificationInterval-transport.readClock(), peer.location.watchChanges()
+	open := peer.connections[ClassInteractive]
+	isDialing := peer.probeCount > 0 || open != nil && (open.session == nil || open.session.incarnation == 0)
+	hasFailed := peer.location.failedAt > 0
+	peer.mutex.Unlock()
+	if hasFailed {
+		wait.Sleep(transport.networkContext, delay)
+	}
+	if isDialing && peer.locatedIncarnation.Load() != expectedIncarnation {
+		select {
+		case <-changes:
+		case <-time.After(dialWaitTimeout):
+		}
+	}
+	var established *session
+	var incarnation uint64
+	var failures []failure
+	startedAt, needsDial := transport.readClock(), peer.locatedIncarnation.Load() != expectedIncarnation
+	if needsDial {
+		established, incarnation, _ = peer.fetchIncarnation(transport.networkContext) // Any failure refuses the caller.
+	}
+	peer.mutex.Lock()
+	if established != nil {
+		failures = peer.recordLocationLocked(established, incarnation)
+	}
+	if peer.locatedIncarnation.Load() != expectedIncarnation && needsDial {
+		peer.location.failedAt = startedAt
+	}
+	peer.location.isVerifying = false
+	peer.location.notifyChange()
+	peer.mutex.Unlock()
+	reportFailures(failures)
+}

@@ -1,0 +1,141 @@
+//go:build external
+
+package deploy
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// movePausedNode returns the paused former process of a node, which keeps its configuration, and its formatted replacement.
+func movePausedNode(t *testing.T, cluster *testcluster.Cluster) (former, moved *testcluster.Process) {
+	former = cluster.Nodes[1]
+	former.SendSignal(syscall.SIGSTOP)
+	formerDirectory := former.ConfigDirectory + "-former"
+	testcluster.Require(t, os.CopyFS(formerDirectory, os.DirFS(former.ConfigDirectory)))
+	former.ConfigDirectory = formerDirectory
+	cluster.Nodes = slices.Delete(cluster.Nodes, 1, 2)
+	moved = cluster.AppendNode(former.Name, former.Region)
+	moved.ExtraArguments = []string{"--set=storage.fast_directories=" + t.TempDir(), "--set=storage.capacity_directories=" + t.TempDir()}
+	t.Cleanup(moved.Kill) // Before those directories are removed.
+	cluster.WriteTopology()
+	cluster.Run("cluster", "set-address", "topology.toml", moved.Name, "--yes")
+	cluster.Run("init", "topology.toml", "--update")
+	moved.Format("--replace")
+	return former, moved
+}
+
+// waitUntilFenced reads a cached video first, because no other request may be needed to stop cache hits.
+func waitUntilFenced(t *testing.T, cluster *testcluster.Cluster, former *testcluster.Process, video testcluster.Video, expectedText string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "the former process refuses a read", func() error {
+		response, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: former.URL + "/v1/videos/" + video.ID}, http.StatusServiceUnavailable)
+		if err == nil && !strings.Contains(string(response.Content), expectedText) {
+			return fmt.Errorf("content=%q expectedText=%q", response.Content, expectedText)
+		}
+		return err
+	})
+	for _, request := range []testcluster.Request{
+		{Method: http.MethodGet, URL: former.URL + "/healthz"},
+		{Method: http.MethodPost, URL: former.URL + "/v1/videos", Body: video.Content},
+		{Method: http.MethodDelete, URL: former.URL + "/v1/videos/" + video.ID},
+		{Method: http.MethodGet, URL: former.AdminURL + "/v1/status"},
+		{Method: http.MethodGet, URL: former.AdminURL + "/v1/videos"},
+		{Method: http.MethodPut, URL: former.AdminURL + "/v1/videos/" + video.ID, Body: video.Content},
+		{Method: http.MethodPost, URL: former.AdminURL + "/v1/promotions", Body: []byte("{}")},
+		{Method: http.MethodPost, URL: former.AdminURL + "/v1/cluster/changes", Body: []byte("{}")},
+	} {
+		request.Token = cluster.GetToken("admin")
+		cluster.Send(request, http.StatusServiceUnavailable)
+	}
+}
+
+func deployWithCachedVideo(t *testing.T, options testcluster.Options) (*testcluster.Cluster, testcluster.Video) {
+	cluster := testcluster.Deploy(t, options)
+	video := cluster.Upload(testcluster.GenerateContent(1000))
+	testcluster.WaitUntil(t, "the node has cached the video", func() error {
+		node := cluster.Nodes[1]
+		if err := cluster.CheckVideo(node.URL, video); err != nil {
+			return err
+		}
+		metrics := cluster.Send(testcluster.Request{Method: http.MethodGet, URL: node.AdminURL + "/metrics"}, http.StatusOK).Content
+		if strings.Contains(string(metrics), "\ncoralreel_cache_hits_total 0\n") {
+			return fmt.Errorf("node=%s has no cache hit", node.Name)
+		}
+		return nil
+	})
+	return cluster, video
+}
+
+func TestNodeThatWasPausedDuringItsMoveStopsServing(t *testing.T) {
+	t.Parallel()
+	cluster, video := deployWithCachedVideo(t, testcluster.Options{})
+	former, moved := movePausedNode(t, cluster)
+	cluster.Start(moved)
+	former.SendSignal(syscall.SIGCONT)
+	waitUntilFenced(t, cluster, former, video, "another process runs at its new address")
+
+	t.Log("a restart changes nothing")
+	former.Kill()
+	restarted := cluster.NewCommand(former.GetArguments()...)
+	testcluster.StartCommand(t, restarted, filepath.Join(cluster.Directory, former.Name+".log"))
+	defer func() { _, _ = restarted.Process.Kill(), restarted.Wait() }()
+	waitUntilFenced(t, cluster, former, video, "another process runs at its new address")
+	testcluster.WaitUntil(t, "the new process serves", func() error { return cluster.CheckVideo(moved.URL, video) })
+}
+
+func TestFormerProcessIsRefusedWhileItsReplacementIsStopped(t *testing.T) {
+	t.Parallel()
+	cluster, video := deployWithCachedVideo(t, testcluster.Options{})
+	former, moved := movePausedNode(t, cluster)
+	former.SendSignal(syscall.SIGCONT)
+	waitUntilFenced(t, cluster, former, video, "its peers do not find it there")
+
+	cluster.Run("cluster", "set", "repair.delay=2s", "--yes")
+	testcluster.WaitUntil(t, "the node is marked down despite the heartbeats of its former process", func() error {
+		if output := cluster.Run("cluster", "show", "--json"); !strings.Contains(output, `"down"`) {
+			return fmt.Errorf("no node is down: %s", output)
+		}
+		return nil
+	})
+	cluster.Start(moved)
+	testcluster.WaitUntil(t, "the new process serves", func() error { return cluster.CheckVideo(moved.URL, video) })
+}
+
+// The former process is paused before the move, and may be the leader. Its replacement has a copy of its directory.
+func TestControllerThatWasPausedDuringItsMoveStopsVoting(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Deploy(t, testcluster.Options{})
+	cluster.WaitForControllers()
+	former := cluster.Controllers[0]
+	former.SendSignal(syscall.SIGSTOP)
+	cluster.Controllers = cluster.Controllers[1:]
+	moved := cluster.AppendController(former.Name, former.Region)
+	copiedDirectory := t.TempDir()
+	testcluster.Require(t, os.CopyFS(copiedDirectory, os.DirFS(former.DataDirectory)))
+	moved.ExtraArguments = []string{"--set=controller.data_directory=" + copiedDirectory}
+	t.Cleanup(moved.Kill)
+	cluster.WriteTopology()
+	testcluster.WaitUntil(t, "the controller is moved", func() error {
+		_, err := cluster.TryRun("cluster", "move-controller", "topology.toml", moved.Name, "--yes")
+		return err
+	})
+	cluster.Run("init", "topology.toml", "--update")
+	former.SendSignal(syscall.SIGCONT)
+	testcluster.WaitUntil(t, "the former process has stopped etcd", func() error {
+		if !strings.Contains(former.ReadLog(), "was moved or replaced") {
+			return fmt.Errorf("controller=%s has not logged its move", former.Name)
+		}
+		return nil
+	})
+	cluster.Start(moved)
+	cluster.WaitForControllers()
+}
