@@ -71,6 +71,7 @@ func (c *controller) runMember(ctx context.Context) (err error) {
 }
 
 // superviseSession publishes the member's map, and stops a member that is removed or superseded.
+// It restarts one that cannot dial a running controller.
 func (c *controller) superviseSession(ctx context.Context, active *session) error {
 	if !c.isController(c.configuration.Name) {
 		return errors.Join(c.stopSession(), c.directory.invalidateMember())
@@ -101,7 +102,28 @@ func (c *controller) superviseSession(ctx context.Context, active *session) erro
 	if err := c.publishLocalMap(ctx, active); err != nil && ctx.Err() == nil {
 		c.logger.Error("cannot publish the cluster map", "error", err)
 	}
+	for name := range round.replies {
+		if c.isController(name) && !active.CanDial(name) {
+			c.logger.Info("restarting etcd, so that it accepts the certificate of an added controller", "controller", name)
+			return c.restartSession(active)
+		}
+	}
 	return nil
+}
+
+// restartSession skips the checks of startSession for a voter, whose log this process has kept current.
+func (c *controller) restartSession(active *session) error {
+	c.changeMutex.Lock()
+	defer c.changeMutex.Unlock()
+	isLearner := active.GetStatus().IsLearner
+	if err := c.stopSession(); err != nil || isLearner {
+		return err
+	}
+	member, err := etcdmember.Resume(c.newMemberOptions())
+	if err != nil {
+		return fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)
+	}
+	return c.openSession(member, active.generation)
 }
 
 func (c *controller) publishLocalMap(ctx context.Context, active *session) error {
@@ -191,6 +213,9 @@ func (c *controller) joinSession(ctx context.Context, generation uint64, replies
 	// A follower is not asked: it would forward the request to its leader, which may be this controller's previous member.
 	admittingPeer := ""
 	for name, reply := range replies {
+		if reply.NeedsRestart {
+			return fmt.Errorf("waiting for controller=%s to restart etcd, which then accepts this controller's certificate", name)
+		}
 		if reply.IsLeader {
 			admittingPeer = name
 		}

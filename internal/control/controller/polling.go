@@ -52,6 +52,8 @@ type pollReply struct {
 	HasLeader    bool     `json:"has_leader,omitempty"` // false for a learner
 	AppliedIndex uint64   `json:"applied_index,omitempty"`
 	MemberIDs    []uint64 `json:"member_ids,omitempty"` // only from the leader
+	// NeedsRestart is true until the member can dial the requester.
+	NeedsRestart bool `json:"needs_restart,omitempty"`
 	// RequiredIndex is the index that the requester's log must reach if its disk is current.
 	RequiredIndex uint64 `json:"required_index,omitempty"`
 }
@@ -160,6 +162,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 		status := active.GetStatus()
 		reply.IsMember, reply.IsLeader, reply.AppliedIndex = true, status.IsLeader, status.AppliedIndex
 		reply.HasLeader = status.Leader != "" && !status.IsLearner
+		reply.NeedsRestart = !active.CanDial(peer)
 		if status.IsLeader {
 			reply.MemberIDs = active.ListMemberIDs()
 		}

@@ -18,6 +18,7 @@ const acceptRetryInterval = 100 * time.Millisecond
 
 // openPeerListener replaces etcd's TLS listener, whose list of clients is fixed, and which ends at its first accept error.
 func openPeerListener(options Options, info transport.TLSInfo) (net.Listener, error) {
+	info.AllowedCNs = nil
 	configuration, err := info.ServerConfig()
 	if err != nil {
 		return nil, err

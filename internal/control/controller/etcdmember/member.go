@@ -72,6 +72,7 @@ type Options struct {
 	// Controllers are all controllers of the cluster, whether or not they are members.
 	Controllers []clustermap.Controller
 	// IsController reports whether the named process may connect now. Unlike Controllers, it follows the map.
+	// A connection that the member dials accepts only Controllers, because etcd fixes that list at its start.
 	IsController func(name string) bool
 	Credentials  secrets.Paths
 	// OnMapChange runs soon after the member has applied a new map, best effort. It must not block.
@@ -85,10 +86,11 @@ type Options struct {
 
 // Member is a running etcd member. It is safe for concurrent use.
 type Member struct {
-	server     *etcdserver.EtcdServer
-	client     *clientv3.Client
-	peerServer *http.Server
-	hasJoined  bool // started as a learner
+	server      *etcdserver.EtcdServer
+	client      *clientv3.Client
+	peerServer  *http.Server
+	hasJoined   bool     // started as a learner
+	dialedNames []string // the process names that its own connections accept
 	// reconfigurationMutex serializes member changes: Raft drops a second one silently.
 	reconfigurationMutex sync.Mutex
 	// probeStartedAt is the start of the first probe since the last successful one, or nil.
@@ -195,6 +197,9 @@ func newTLSInfo(options Options) transport.TLSInfo {
 		ServerName:     secrets.ClusterServerName,
 		LocalAddr:      options.SourceAddress,
 	}
+	for _, controller := range options.Controllers {
+		info.AllowedCNs = append(info.AllowedCNs, controller.Name)
+	}
 	if address := net.ParseIP(info.LocalAddr); address != nil && address.To4() == nil {
 		info.LocalAddr = "[" + info.LocalAddr + "]" // etcd appends ":0".
 	}
@@ -227,6 +232,7 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 		ReadTimeout: 5 * time.Minute,
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}}
+	member.dialedNames = configuration.PeerTLSInfo.AllowedCNs
 	go func() {
 		if err := member.peerServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("the etcd peer listener failed", "error", err)
@@ -258,6 +264,9 @@ func (m *Member) Stop() error {
 		return fmt.Errorf("stop etcd: still running after timeout=%s", stopTimeout)
 	}
 }
+
+// CanDial reports whether the named controller was in Options.Controllers. Only a restart adds one.
+func (m *Member) CanDial(name string) bool { return slices.Contains(m.dialedNames, name) }
 
 // NotifyStopped returns a channel that is closed once the member has stopped.
 // Without Stop, that happens only if the member was removed from its cluster.

@@ -1,6 +1,8 @@
 package etcdmember_test
 
 import (
+	"crypto/tls"
+	"errors"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -82,4 +84,32 @@ func TestMembersFollowOnlyTheStoredMap(t *testing.T) {
 	afterRemoval.Controllers = []clustermap.Controller{leader, observer}
 	requireSuccess(t, member.SwapMap(t.Context(), afterMove.Epoch, afterRemoval))
 	expectPeerURLs(afterRemoval, leader.PeerURL)
+}
+
+func TestDialAcceptsOnlyTheCertificateOfAController(t *testing.T) {
+	cluster, bootstrap, options := provisionMember(t)
+	for name, isAccepted := range map[string]bool{"east-0": false, cluster.Controllers[1]: true} {
+		credentials, err := secrets.LoadCredentials(cluster.GetControllerConfig(name).CredentialsDirectory)
+		requireSuccess(t, err)
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", credentials.NewServerTLSConfig())
+		requireSuccess(t, err)
+		founders := slices.Clone(bootstrap.Controllers[:2])
+		founders[1].PeerURL, options.Directory = "https://"+listener.Addr().String(), t.TempDir()
+		handshakeErrors := make(chan error, 1)
+		go func() {
+			connection, err := listener.Accept()
+			if err == nil {
+				err = connection.(*tls.Conn).Handshake()
+				_ = connection.Close()
+			}
+			handshakeErrors <- errors.Join(err, listener.Close())
+		}()
+		member, err := etcdmember.Bootstrap(options, "test", founders)
+		requireSuccess(t, err)
+		stopMember := stopAtEnd(t, member)
+		if err := <-handshakeErrors; (err == nil) != isAccepted {
+			t.Errorf("name=%s isAccepted=%t err=%v", name, isAccepted, err)
+		}
+		stopMember()
+	}
 }
