@@ -111,7 +111,7 @@ func (process *process) run(ctx context.Context) (err error) {
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, ListDirectories: listMapDirectories,
 		CanStore: store.CanStoreFragments, FileSystem: store.GetFileSystem(), Logger: process.logger, Registerer: process.metrics,
 		RaiseDiskVersion:   store.RaiseFormatVersion,
-		MeasureStoredBytes: func() int64 { return store.GetUsage().Capacity.LiveBytes },
+		MeasureStoredBytes: func() int64 { return sumLiveBytes(store.GetUsage()) },
 		CountUploads:       func() int64 { return process.dataPath.Load().GetUploadCount() },
 		MeasureFreeBytes:   func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {

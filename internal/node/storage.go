@@ -92,6 +92,11 @@ func (process *process) prepareRollback(store *blobstore.DiskStore) {
 	}
 }
 
+// sumLiveBytes includes the fast tier, because replicas move with their slots too, and overflow to the capacity tier.
+func sumLiveBytes(usage blobstore.Usage) int64 {
+	return usage.Fast.LiveBytes + usage.Capacity.LiveBytes
+}
+
 // raiseThreadLimit keeps Go from ending the process when many disks stall together, as behind one controller.
 func raiseThreadLimit(volumeCount int) {
 	const defaultThreadLimit, operationClassCount = 10_000, 3 // reads, writes and fsyncs

@@ -56,8 +56,10 @@ func (c *controller) beginChange(ctx context.Context) (*session, *clustermap.Map
 }
 
 func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
+	responsive := c.lastRound.Load().responsive // beginChange covers the epochs of these nodes.
 	active, current, err := c.beginChange(ctx)
-	if err != nil {
+	isUnverified := errors.Is(err, errUnverified)
+	if err != nil && (!isUnverified || !request.AcceptDataLoss) {
 		return refuseChange(protocol.RefusalUnavailable, err)
 	}
 	if request.Epoch != nil && *request.Epoch != current.Epoch {
@@ -69,6 +71,10 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	next, plan, err := planChange(current, request, c.lastRound.Load())
 	if err != nil {
 		return refuseChange(protocol.RefusalInvalid, err)
+	}
+	// The operator gives up the removed nodes, such as those of a cell that never started, so the sample need not cover them.
+	if isUnverified && !liveness.IsSampleSufficient(next, responsive) {
+		return refuseChange(protocol.RefusalUnavailable, errUnverified)
 	}
 	if request.CountMemberChanges() > 0 {
 		err := c.checkRunningMembers(ctx, active, current, next)

@@ -102,9 +102,11 @@ func convertController(current *clustermap.Map, spec protocol.ControllerSpec) (c
 // that differs between the maps stops at once or never starts. voters are etcd's voting members, and replies is a new poll.
 func checkQuorumSurvives(current, next *clustermap.Map, voters []string, replies map[string]pollReply) error {
 	var remainingVoters, unavailableNames []string
+	changesVoter := false
 	for _, controller := range current.Controllers {
 		switch {
 		case !slices.Contains(next.Controllers, controller):
+			changesVoter = changesVoter || slices.Contains(voters, controller.Name)
 		case replies[controller.Name].HasLeader && slices.Contains(voters, controller.Name):
 			remainingVoters = append(remainingVoters, controller.Name)
 		default:
@@ -113,9 +115,10 @@ func checkQuorumSurvives(current, next *clustermap.Map, voters []string, replies
 	}
 	// A moved or removed controller counts among the voters until the others have committed the change of etcd's membership.
 	memberCount := len(voters)
-	if len(next.Controllers) > len(current.Controllers) {
+	if changesVoter || len(next.Controllers) > len(current.Controllers) {
 		// A learner does not count in etcd, but a controller that restarts waits for a majority of those in the map.
-		memberCount = len(next.Controllers)
+		// The move or the removal of a controller without a vote takes nothing from that majority.
+		memberCount = max(memberCount, len(next.Controllers))
 	}
 	if len(remainingVoters)*2 > memberCount {
 		return nil

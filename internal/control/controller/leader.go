@@ -25,7 +25,7 @@ const (
 
 var (
 	errBehind     = errors.New("the nodes hold a newer map than the controllers; run `coralreel cluster recover`")
-	errUnverified = errors.New("waiting for heartbeats from a third of the nodes, in two regions, to rule out a newer map")
+	errUnverified = errors.New(protocol.ProblemUnverified)
 )
 
 // leaderRound is a pollRound that this controller made as the leader.
@@ -205,7 +205,7 @@ func selectMoveEnds(current *clustermap.Map, reports []moveReport) []placement.M
 	return ends
 }
 
-// readVerifiedMap returns the last committed map if a change may be based on it.
+// readVerifiedMap returns the last committed map if a change may be based on it. It also returns that map with errUnverified.
 func (c *controller) readVerifiedMap(ctx context.Context, active *session) (*clustermap.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
@@ -225,11 +225,11 @@ func (c *controller) readVerifiedMap(ctx context.Context, active *session) (*clu
 		}
 		return nil, errBehind
 	}
-	if !isSampleSufficient {
-		return nil, errUnverified
-	}
 	if err := c.publishLocalMap(ctx, active); err != nil {
 		return nil, err
+	}
+	if !isSampleSufficient {
+		return c.store.GetMap(), errUnverified
 	}
 	return c.store.GetMap(), nil
 }

@@ -132,6 +132,9 @@ func TestQuorumMustSurviveControllerChange(t *testing.T) {
 		{"abcd", "abc", "abcd", "abd", false},
 		{"abcd", "abc", "abc", "ab", true}, // d has never started
 		{"abcde", "abcd", "abcde", "abc", true},
+		{"abcde", "abde", "abc", "abc", false}, // d and e have never started
+		{"abcde", "abCde", "abc", "ab", false},
+		{"abcde", "abcd", "a", "a", true},
 	} {
 		replies := map[string]pollReply{}
 		for name := range strings.SplitSeq(testCase.running, "") {

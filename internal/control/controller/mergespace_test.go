@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 )
 
@@ -79,5 +80,31 @@ func TestReportedSpaceOutlastsItsPollRound(t *testing.T) {
 			t.Errorf("needsFreeBytes=%t: freeBytes=%v storedBytes=%v", needsFreeBytes, round.freeBytes, round.storedBytes)
 		}
 		previous = round
+	}
+}
+
+func TestCellMergeNeedsSpaceForTheWidestStripe(t *testing.T) {
+	const raisedWidth = 6
+	plan, err := placement.PlanChange(placementtest.CreateMap(t, 3, 32), placement.Change{UploadWidth: new(raisedWidth)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for emptyNodeCount, expectedError := range map[int]string{raisedWidth - 1: "not enough", raisedWidth: "<nil>"} {
+		round := &pollRound{freeBytes: map[clustermap.NodeIndex]int64{}, storedBytes: map[clustermap.NodeIndex]int64{}}
+		var request protocol.ChangeRequest
+		var countsByRegion [clustermap.RegionCount]int
+		for index, node := range plan.Map.Nodes {
+			index := clustermap.NodeIndex(index)
+			round.responsive.Add(index)
+			round.freeBytes[index], round.storedBytes[index] = 0, 1_000_000
+			if node.Cell == 0 {
+				request.Drain = append(request.Drain, node.Name)
+			} else if countsByRegion[node.Region]++; countsByRegion[node.Region] <= emptyNodeCount {
+				round.freeBytes[index] = 1 << 40
+			}
+		}
+		if _, _, err := planChange(plan.Map, request, round); !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("emptyNodeCount=%d err=%v expectedError=%q", emptyNodeCount, err, expectedError)
+		}
 	}
 }

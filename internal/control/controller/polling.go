@@ -37,6 +37,9 @@ type pollReply struct {
 	Responsive   liveness.NodeSet `json:"responsive,omitempty"`
 	MoveReports  []moveReport     `json:"move_reports,omitempty"` // only for the leader
 
+	// IsSampleSufficient means that HighestEpoch covers enough nodes.
+	IsSampleSufficient bool `json:"is_sample_sufficient,omitempty"`
+
 	HighestFormatVersion clustermap.FormatVersion       `json:"highest_format_version"`
 	FreeBytes            map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
 	StoredBytes          map[clustermap.NodeIndex]int64 `json:"stored_bytes,omitempty"`
@@ -63,7 +66,7 @@ type pollRound struct {
 	generation         uint64
 	session            *session             // at the start of the round; may be nil
 	replies            map[string]pollReply // of those that answered, this controller included
-	isSampleSufficient bool                 // see liveness.IsSampleSufficient; covers all rounds so far
+	isSampleSufficient bool                 // see liveness.IsSampleSufficient; covers all rounds so far, also those of the others
 	verdict            liveness.Verdict     // empty unless this controller is the leader
 	responsive         liveness.NodeSet
 	// incarnations are those of the controllers that answered, and have been the same since stableSince.
@@ -145,6 +148,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	current := c.store.GetMap()
 	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch, IsUnused: c.directory.isUnused.Load()}
 	reply.RequesterIncarnation = new(c.lastRound.Load().replies[peer].Incarnation)
+	reply.IsSampleSufficient = c.lastRound.Load().isSampleSufficient // It is read before HighestEpoch.
 	responsive, reports := c.heartbeats.collectReports(current)
 	reply.Responsive, reply.HighestEpoch = responsive, c.getHighestEpoch()
 	reply.HighestFormatVersion = max(current.FormatVersion, c.heartbeats.getHighestFormatVersion())
@@ -215,6 +219,7 @@ func (p *poller) runRound(ctx context.Context) {
 		p.heartbeats.recordEpoch(controller.Name, reply.Epoch, current.Epoch)
 		p.heartbeats.recordFormatVersion(reply.HighestFormatVersion)
 		p.witness.observeReply(controller.Name, round.generation, reply, statusAfterPoll)
+		round.isSampleSufficient = round.isSampleSufficient || reply.IsSampleSufficient
 		observation.Incarnations = append(observation.Incarnations, reply.Incarnation)
 		observation.Responsive.Merge(reply.Responsive)
 		reports = append(reports, reply.MoveReports...)
@@ -225,7 +230,7 @@ func (p *poller) runRound(ctx context.Context) {
 	round.updateSettlement(previous, current, startedAt)
 	round.updateExclusion(previous, p.configuration.Name)
 	round.updateSpace(previous, request)
-	round.isSampleSufficient = previous.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)
+	round.isSampleSufficient = round.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)
 	if status.IsLeader {
 		repairDelay := p.settings.GetConfig().Repair.Delay
 		if p.detector == nil || p.detectorTerm != status.Term {

@@ -151,7 +151,8 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
 		}
 	}
-	plan, err := a.callController(ctx, protocol.MethodChange, protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller})
+	message := protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller}
+	plan, err := a.callController(ctx, protocol.MethodChange, message, request.AcceptDataLoss)
 	if err == nil && plan.IsApplied && (request.RemoveController != "" || request.MoveController != nil) {
 		err = a.waitForControllerRemoval(ctx, plan.NextEpoch)
 	}
@@ -159,12 +160,12 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 }
 
 // callController sends request to one controller, once: a change whose outcome is unknown is never repeated.
-func (a *Agent) callController(ctx context.Context, method uint8, request any) (protocol.ChangePlan, error) {
+func (a *Agent) callController(ctx context.Context, method uint8, request any, acceptsUnverified bool) (protocol.ChangePlan, error) {
 	caller, err := a.getCaller()
 	if err != nil {
 		return protocol.ChangePlan{}, err
 	}
-	controller, err := a.waitForController(ctx)
+	controller, err := a.waitForController(ctx, acceptsUnverified)
 	if err != nil {
 		return protocol.ChangePlan{}, err
 	}
@@ -192,14 +193,17 @@ func (a *Agent) callController(ctx context.Context, method uint8, request any) (
 	return reply.Plan, nil
 }
 
-// waitForController returns a controller that accepts changes, preferably the leader.
-func (a *Agent) waitForController(ctx context.Context) (string, error) {
+// waitForController returns a controller that accepts changes, preferably the leader. With acceptsUnverified,
+// one with protocol.ProblemUnverified suffices after electionTimeout.
+func (a *Agent) waitForController(ctx context.Context, acceptsUnverified bool) (string, error) {
 	deadline := time.Now().Add(electionTimeout)
 	for {
 		var selected string
 		var problems []string
+		isOverdue := time.Now().After(deadline)
 		for _, report := range a.GetControllerStatus(ctx).Controllers {
-			if report.Problem != "" {
+			isTolerated := acceptsUnverified && isOverdue && report.Problem == protocol.ProblemUnverified
+			if report.Problem != "" && !isTolerated {
 				problems = append(problems, report.Name+": "+report.Problem)
 			} else if selected == "" || report.Role == protocol.RoleLeader {
 				selected = report.Name
@@ -208,7 +212,7 @@ func (a *Agent) waitForController(ctx context.Context) (string, error) {
 		if selected != "" {
 			return selected, nil
 		}
-		if time.Now().After(deadline) {
+		if isOverdue {
 			return "", fmt.Errorf("no controller accepts changes (%s); start the controllers, or run `coralreel cluster recover` if their quorum is lost permanently", strings.Join(problems, "; "))
 		}
 		if !wait.Sleep(ctx, retryInterval) {

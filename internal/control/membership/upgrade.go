@@ -85,7 +85,7 @@ func (a *Agent) upgradeCluster(ctx context.Context, request UpgradeRequest) (Upg
 		return plan, err
 	}
 	// A missing quorum must not cost the rollback.
-	if _, err := a.waitForController(ctx); err != nil || !request.Apply {
+	if _, err := a.waitForController(ctx, false); err != nil || !request.Apply {
 		return plan, err
 	}
 	plan.NextEpoch, err = a.prepareAndCommit(ctx, caller, members, protocol.Upgrade{FormatVersion: version, NodeCount: len(current.Nodes)})
@@ -143,7 +143,7 @@ func (a *Agent) prepareAndCommit(ctx context.Context, caller rpc.Caller, members
 			upgrade.FormatVersion, formatMemberNames(failures), firstName, failures[firstName])
 	}
 	upgrade.Caller = audit.GetOperation(ctx).Caller
-	committed, err := a.callController(ctx, protocol.MethodUpgrade, upgrade)
+	committed, err := a.callController(ctx, protocol.MethodUpgrade, upgrade, false)
 	return committed.NextEpoch, err
 }
 

@@ -30,6 +30,9 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	if err != nil {
 		return noRegion, err
 	}
+	if err := checkAddedHosts(next, len(current.Nodes)); err != nil {
+		return noRegion, err
+	}
 	hasDepartures := len(change.Drain) > 0 || len(change.Remove) > 0 || rebuiltRegion != noRegion
 	// Slots never move between cells, so nodes that a full cell excludes can only fill with new groups.
 	var hasFullCell bool

@@ -48,15 +48,15 @@ type regionSpace struct {
 	requiredBytes int64
 	// freeBytesByMachine has the active nodes that have reported.
 	freeBytesByMachine map[int]int64
-	// minWidth is that of the narrowest group that the cell receives.
-	minWidth int
+	// maxWidth is that of the widest group that the cell receives, which may hold all the records.
+	maxWidth int
 }
 
 func measureRegionSpace(current, next *clustermap.Map, change Change, cell, region int) regionSpace {
-	space := regionSpace{freeBytesByMachine: map[int]int64{}, minWidth: clustermap.MaxWidth}
+	space := regionSpace{freeBytesByMachine: map[int]int64{}, maxWidth: clustermap.MinWidth}
 	for index, group := range current.Groups {
 		if group.Cell != cell && next.Groups[index].Cell == cell {
-			space.minWidth = min(space.minWidth, group.GetWidth())
+			space.maxWidth = max(space.maxWidth, group.GetWidth())
 		}
 	}
 	for index, node := range next.Nodes[:len(current.Nodes)] {
@@ -76,7 +76,7 @@ func measureRegionSpace(current, next *clustermap.Map, change Change, cell, regi
 // sumUsableBytes limits each machine to its largest possible share, because it has at most one slot of a group.
 func (space regionSpace) sumUsableBytes() (usableBytes int64) {
 	for _, freeBytes := range space.freeBytesByMachine {
-		usableBytes += min(freeBytes, space.requiredBytes/int64(space.minWidth)+1)
+		usableBytes += min(freeBytes, space.requiredBytes/int64(space.maxWidth)+1)
 	}
 	return usableBytes
 }

@@ -63,7 +63,7 @@ type Change struct {
 	// FreeBytes is the free capacity of the nodes that have reported it. A node that is far fuller than the others of its
 	// region and cell receives a slot only if no other can.
 	FreeBytes map[clustermap.NodeIndex]int64
-	// StoredBytes is the size of the records in the capacity tier of the same nodes. Only CheckMergeSpace reads it.
+	// StoredBytes is the size of the records in both tiers of the same nodes. Only CheckMergeSpace reads it.
 	StoredBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool

@@ -100,6 +100,26 @@ func checkLocation(current, next *clustermap.Map, index clustermap.NodeIndex) er
 	return CheckEndpointIsUnique(next, node.Name, node.Region, node.Endpoint)
 }
 
+// checkAddedHosts fails if a node of m from firstAddedIndex on makes the host of an earlier one count as a second machine.
+// A host that has several machines already, as in a local cluster, may get more.
+func checkAddedHosts(m *clustermap.Map, firstAddedIndex int) error {
+	nodeByHost, hasSeveralMachines := map[regionAddress]clustermap.Node{}, map[regionAddress]bool{}
+	for index, node := range m.Nodes {
+		host := regionAddress{node.Region, getHost(node)}
+		other, isUsed := nodeByHost[host]
+		hasOtherMachine := isUsed && other.Machine != node.Machine
+		switch {
+		case node.State == clustermap.StateRemoved:
+		case index < firstAddedIndex:
+			nodeByHost[host], hasSeveralMachines[host] = node, hasSeveralMachines[host] || hasOtherMachine
+		case hasOtherMachine && !hasSeveralMachines[host]:
+			return fmt.Errorf("add node %q: address %q is on the host of node %q, whose machine is %q and not %q",
+				node.Name, node.Address, other.Name, m.Machines[other.Machine], m.Machines[node.Machine])
+		}
+	}
+	return nil
+}
+
 func getHost(node clustermap.Node) string {
 	host, _, _ := net.SplitHostPort(node.Address) // The controllers accept only HOST:PORT.
 	return NormalizeMachineName(host)

@@ -224,15 +224,16 @@ func findMassFailures(current *clustermap.Map, responsive NodeSet) [clustermap.R
 }
 
 // IsSampleSufficient reports whether the nodes in observedNodes would reveal a newer map than current:
-// they span two regions and are at least a third of the serving nodes.
+// they span two regions and are at least a third of the serving nodes. A drained node, which may be off, counts only if it is observed.
 func IsSampleSufficient(current *clustermap.Map, observedNodes NodeSet) bool {
 	reportingCount, servingCount := 0, 0
 	regions := map[int]bool{}
 	for index, node := range current.Nodes {
-		if node.State.IsServing() {
+		isObserved := observedNodes.Has(clustermap.NodeIndex(index))
+		if node.State.IsServing() && (isObserved || !IsDrained(current, clustermap.NodeIndex(index))) {
 			servingCount++
 		}
-		if observedNodes.Has(clustermap.NodeIndex(index)) {
+		if isObserved {
 			reportingCount++
 			regions[node.Region] = true
 		}

@@ -73,7 +73,7 @@ type Heartbeat struct {
 	CannotStore bool `json:"cannot_store,omitempty"`
 	// FreeBytes is what its capacity tier can still accept. It is nil before the first measurement.
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
-	// StoredBytes is the size of the records in that tier. It is set together with FreeBytes, except by release 0.4.0.
+	// StoredBytes is the size of its records, and is set together with FreeBytes. Release 0.5.0 omits the fast tier.
 	StoredBytes int64 `json:"stored_bytes,omitempty"`
 	// UploadCount counts the uploads that it has begun as their gateway since its start.
 	UploadCount int64 `json:"upload_count,omitempty"`
@@ -100,6 +100,9 @@ const (
 
 // ProblemStalled is the problem of a controller whose etcd names a leader, but answers no read.
 const ProblemStalled = "no quorum confirms its reads; its disk may be stalled"
+
+// ProblemUnverified is the problem of a controller that has heard from too few nodes since its start.
+const ProblemUnverified = "waiting for heartbeats from a third of the nodes, in two regions, to rule out a newer map"
 
 // ControllerState is what one controller reports about itself.
 type ControllerState struct {
