@@ -31,7 +31,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
-	"github.com/coralreel/coralreel/internal/control/controller/liveness"
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/control/settings"
@@ -51,6 +50,8 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// etcdTimeout bounds one etcd request. It covers an election.
 	etcdTimeout = 8 * time.Second
+	// maxCallerSilence is less than the replacement of a machine takes, and more than an overload delays a heartbeat.
+	maxCallerSilence = 10 * time.Second
 )
 
 // RunOptions say how to treat an empty data directory. By default it is an error.
@@ -165,7 +166,7 @@ func (c *controller) newTransport(getRouteMap func() *clustermap.Map) (*rpc.Tran
 		OnRefusal:        func(peer string) { c.refuser.Store(&peer); c.mapChanges.Fire() },
 		UnfencedMethods:  protocol.ListUnfencedMethods(),
 		// A replacement calls only some controllers, so the others cannot wait for it to reveal its predecessor.
-		MaxCallerSilence: liveness.HeartbeatWindow,
+		MaxCallerSilence: maxCallerSilence,
 		Logger:           c.logger,
 	})
 }

@@ -19,7 +19,8 @@ var (
 	errNoMajority = errors.New("waiting for a majority of the controllers to start")
 	errNoLeader   = errors.New("this controller has no usable log and reaches no leader; start the other controllers, " +
 		"or run `coralreel cluster recover` if a majority has lost its disks")
-	errRemoved = errors.New("this controller was removed from the cluster: stop it, and delete its data directory")
+	errAddressTaken = errors.New("another process runs as controller")
+	errRemoved      = errors.New("this controller was removed from the cluster: stop it, and delete its data directory")
 )
 
 type joinRequest struct {
@@ -92,8 +93,9 @@ func (c *controller) superviseSession(ctx context.Context, active *session) erro
 		c.logger.Warn("the controllers were recovered; joining the new generation", "generation", generation)
 		return c.stopSession()
 	}
+	// An overload can cause both a refusal and a failed dial, so only the answer of another process stops the member.
 	if refuser := c.refuser.Swap(nil); refuser != nil {
-		if err := c.checkOwnAddress(ctx, refuser); err != nil && ctx.Err() == nil {
+		if err := c.checkOwnAddress(ctx, refuser); errors.Is(err, errAddressTaken) {
 			c.logger.Error("stopping etcd", "reason", err)
 			c.waitReason.Store(new(err.Error()))
 			return c.stopSession()
@@ -164,8 +166,8 @@ func (c *controller) checkOwnAddress(ctx context.Context, refuser *string) error
 	defer cancel()
 	switch isOwn, err := c.transport.CheckOwnAddress(ctx); {
 	case err == nil && !isOwn:
-		return fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it is a clone, or was moved or replaced",
-			c.configuration.Name, c.getOwnAddress())
+		return fmt.Errorf("%w=%s at address=%s: stop this one if it is a clone, or was moved or replaced",
+			errAddressTaken, c.configuration.Name, c.getOwnAddress())
 	case err != nil && refuser != nil && len(c.lastRound.Load().replies)*2 <= len(c.store.GetMap().Controllers):
 		return c.newUnreachedError()
 	}

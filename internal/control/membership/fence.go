@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +17,12 @@ import (
 // A node is the process that answers at its address in the map. Its peers refuse any other one (package rpc), which here
 // stops itself too. Nothing is stored: every start repeats the check, and disks that move to the address serve again.
 
-// minCheckInterval separates the checks that refusals start.
-const minCheckInterval = 200 * time.Millisecond
+const (
+	// minCheckInterval separates the checks that refusals start.
+	minCheckInterval = 200 * time.Millisecond
+	// maxTimeoutPeriod is how long refusals and timeouts at an unchanged address are taken for an overload.
+	maxTimeoutPeriod = 30 * time.Second
+)
 
 // ErrFenced is the answer of a process that is not the one at its node's address.
 var ErrFenced = errors.New("this process is not the one at its node's address")
@@ -30,8 +35,10 @@ type fenceState struct {
 	trigger             wait.Trigger
 
 	checkedAddress string
-	// wasLocated is true once this process has answered at its address, and isSuperseded once another has done so afterwards.
-	wasLocated, isSuperseded bool
+	locatedAddress string // at which this process has last answered, or empty
+	isSuperseded   bool   // another process has answered at the node's address since then
+	// firstTimeoutAt and lastTimeoutAt delimit the latest series of checks that have timed out after a refusal.
+	firstTimeoutAt, lastTimeoutAt time.Time
 }
 
 // CheckFence returns ErrFenced while this process must answer no client. It is one atomic load.
@@ -88,18 +95,22 @@ func (a *Agent) UpdateFence(ctx context.Context, transport *rpc.Transport) (isOw
 	dialCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	isOwn, err := transport.CheckOwnAddress(dialCtx)
+	networkErr, isNetworkError := errors.AsType[net.Error](err)
 	switch {
 	case fence.isSuperseded || ctx.Err() != nil:
 	case err == nil && !isOwn:
-		fence.isSuperseded = fence.wasLocated
+		fence.isSuperseded = fence.locatedAddress != ""
 		transport.SetFenced(true)
 		a.setFence("the node has moved or was replaced, and another process runs at its new address: stop this one")
 	case isOwn || fence.isHeartbeatAccepted.Load():
-		fence.wasLocated = true
+		if isOwn {
+			fence.locatedAddress = fence.checkedAddress
+		}
 		transport.SetFenced(false)
 		if fence.err.Swap(nil) != nil {
 			a.logger.Info("this process is the one at its node's address, and serves again", "address", fence.checkedAddress)
 		}
+	case refuser != nil && isNetworkError && networkErr.Timeout() && fence.recordTimeout(time.Now()):
 	case refuser != nil:
 		// The transport stays open for the heartbeats: behind NAT, only their acceptance ends this state.
 		a.setFence("its peers do not find it there: stop it if the node has moved or was replaced, and otherwise check the network")
@@ -107,6 +118,15 @@ func (a *Agent) UpdateFence(ctx context.Context, transport *rpc.Transport) (isOw
 		transport.SetFenced(false)
 	}
 	return isOwn
+}
+
+// recordTimeout reports whether an overload may explain a check that has timed out after a refusal.
+func (fence *fenceState) recordTimeout(now time.Time) (mayBeOverload bool) {
+	if now.Sub(fence.lastTimeoutAt) > maxTimeoutPeriod/2 {
+		fence.firstTimeoutAt = now
+	}
+	fence.lastTimeoutAt = now
+	return fence.checkedAddress == fence.locatedAddress && now.Sub(fence.firstTimeoutAt) < maxTimeoutPeriod
 }
 
 func (a *Agent) setFence(reason string) {

@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 // connection that the server has dialed to that address has found the same incarnation (journal/fencing.md).
 
 const (
-	// dialWaitTimeout is how long a verification leaves the answer to a dial that is already in progress.
+	// dialWaitTimeout is how long a verification leaves the answer to a dial in progress, besides the time of its handshake.
 	dialWaitTimeout = 500 * time.Millisecond
 	// verificationInterval follows a failed verification of a peer.
 	verificationInterval = 200 * time.Millisecond
@@ -77,9 +79,11 @@ func (peer *peer) fetchIncarnation(ctx context.Context) (*session, uint64, error
 	if !isKnown {
 		return nil, 0, fmt.Errorf("%w: peer=%q", ErrUnknownPeer, peer.name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	connectCtx, cancelConnect := context.WithTimeout(ctx, probeTimeout)
+	defer cancelConnect()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+handshakeGracePeriod)
 	defer cancel()
-	established, _, err := peer.dialUntil(ctx, ctx, route)
+	established, _, err := peer.dialUntil(connectCtx, ctx, route)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -96,7 +100,7 @@ func (peer *peer) fetchIncarnation(ctx context.Context) (*session, uint64, error
 	case <-ctx.Done():
 	}
 	if incarnation == 0 {
-		return nil, 0, fmt.Errorf("no answer to a ping: peer=%q address=%s", peer.name, route.Address)
+		return nil, 0, fmt.Errorf("ping peer=%q address=%s: %w", peer.name, route.Address, cmp.Or(ctx.Err(), io.EOF))
 	}
 	return established, incarnation, nil
 }
@@ -200,6 +204,10 @@ func (peer *peer) verifyCaller(expectedIncarnation uint64) {
 		select {
 		case <-changes:
 		case <-time.After(dialWaitTimeout):
+			select {
+			case <-changes:
+			case <-time.After(instant(peer.answerDueAt.Load()) - transport.readClock()):
+			}
 		}
 	}
 	var established *session
