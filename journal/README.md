@@ -112,6 +112,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Changing settings without a restart](cluster-settings.md)
 - [Audit lines, token names and parallel deletes](audit-lines.md)
 - [Changing addresses, weights and controllers](changing-members.md)
+- [Fencing a former process](fencing.md)
 - [Kubernetes: repeatable formatting, and manifests](kubernetes.md)
 - [Moving a working region](moving-a-region.md)
 - [Deployment, rotation and memory limits](deployment.md)

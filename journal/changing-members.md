@@ -27,7 +27,7 @@ A move therefore needs a stopped controller. A node need not be stopped if it an
 
 **Another wrong guess.** A node that does not answer may only be paused or cut off. When it returned after its move, it was still a gateway, and counted its own replica toward an upload, where no peer could find it.
 A node whose address changes now calls the new one, and if another process answers, it refuses requests as a removed node does. It does not exit, because its service would restart it.
-The check is not made at every start, so restarting such a process defeats it.
+The check was not made at every start, and guarded only clients' requests. [Fencing](fencing.md) has replaced it.
 
 ## Certificates
 

@@ -8,6 +8,6 @@ After `move-controller`, the old controller likewise kept its vote, the new one 
 
 **Fix.** Each new map closes the connections whose peer has another address in it. A dial that the change overtakes is discarded.
 
-**Limit.** The old process still has a valid certificate, and can call the others. It must be stopped, like any replaced machine.
+**Limit.** The old process still has a valid certificate, and could call the others until [they refused it](former-process-kept-its-standing.md).
 
 **Tests.** `TestMovedPeerIsNotCalledAtItsFormerAddress`, `TestMoveDuringHandshakeDiscardsTheConnection`.
