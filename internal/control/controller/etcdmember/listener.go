@@ -2,19 +2,15 @@ package etcdmember
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
-
-const acceptRetryInterval = 100 * time.Millisecond
 
 // openPeerListener replaces etcd's TLS listener, whose list of clients is fixed, and which ends at its first accept error.
 func openPeerListener(options Options, info transport.TLSInfo) (net.Listener, error) {
@@ -34,22 +30,5 @@ func openPeerListener(options Options, info transport.TLSInfo) (net.Listener, er
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(retryingListener{listener, options.Logger}, configuration), nil
-}
-
-// retryingListener repeats a failed accept, such as one without a free file descriptor, until it is closed.
-type retryingListener struct {
-	net.Listener
-	logger *slog.Logger
-}
-
-func (listener retryingListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := listener.Listener.Accept()
-		if err == nil || errors.Is(err, net.ErrClosed) {
-			return connection, err
-		}
-		listener.logger.Warn("cannot accept a connection of etcd; retrying", "error", err)
-		time.Sleep(acceptRetryInterval)
-	}
+	return tls.NewListener(httputil.RetryAccepts(listener, options.Logger), configuration), nil
 }
