@@ -636,7 +636,14 @@ paths:
       summary: Plan or perform the recovery from a lost controller quorum
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, properties: {apply: *apply, epoch: *expectedEpoch}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                apply: *apply
+                epoch: *expectedEpoch
+                accept_minority: {type: boolean, description: "The nodes that do not answer are stopped or lost, and not cut off"}
       responses:
         "200": {description: The plan, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}}
         "400": {$ref: "#/components/responses/BadRequest"}

@@ -149,9 +149,10 @@ moves, and reads and uploads continue. The command refuses while a quorum exists
 		Args:    cobra.NoArgs,
 	}
 	apply := flags.addApplyFlags(command)
+	acceptsMinority := command.Flags().Bool("accept-minority", false, "recover although half of the nodes do not answer, because they are stopped or lost")
 	command.RunE = func(*cobra.Command, []string) error {
 		return apply.run(nil, func(ctx context.Context, client *membership.Client, epoch *clustermap.Epoch) (stagedPlan, error) {
-			plan, err := client.SubmitRecovery(ctx, membership.RecoveryRequest{Apply: epoch != nil, Epoch: epoch})
+			plan, err := client.SubmitRecovery(ctx, membership.RecoveryRequest{Apply: epoch != nil, Epoch: epoch, AcceptsMinority: *acceptsMinority})
 			description := fmt.Sprintf("Plan for epoch %d, the newest map on %d reachable nodes:\n  %s starts a new generation, and the other controllers join it. No data moves.\n",
 				plan.Epoch, plan.ReachableNodeCount, plan.Founder)
 			if len(plan.UnreachableNodes) > 0 {

@@ -35,6 +35,7 @@ func TestClusterScenarios(t *testing.T) {
 		"empty disk rejoins":             testEmptyDiskRejoins,
 		"old disk rejoins":               testOldDiskRejoins,
 		"two wiped need recovery":        testTwoWipedNeedRecovery,
+		"failed recovery is repeated":    testFailedRecoveryIsRepeated,
 		"all wiped need recovery":        testAllWipedNeedRecovery,
 		"all initialized again":          testAllInitializedAgain,
 		"leader supersedes generation":   func(t *testing.T, cluster *controltest.Cluster) { testOldGenerationIsSuperseded(t, cluster, 0) },

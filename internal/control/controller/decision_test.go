@@ -57,7 +57,7 @@ func TestFoundersNeverShareAGeneration(t *testing.T) {
 	founders := map[uint64]int{}
 	for highest := range uint64(20) {
 		for founder := range 3 {
-			generation := chooseGeneration(highest, founder, 3)
+			generation := protocol.ChooseGeneration(highest, founder, 3)
 			if other, ok := founders[generation]; generation <= highest || (ok && other != founder) {
 				t.Fatalf("highest=%d founder=%d: generation=%d", highest, founder, generation)
 			}

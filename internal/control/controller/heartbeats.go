@@ -48,6 +48,8 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 	current, table := c.store.GetMap(), &c.heartbeats
 	// The epoch is recorded first: whoever sees the node as responsive also sees its epoch.
 	table.recordEpoch(peer, heartbeat.Epoch, current.Epoch)
+	// That node refuses the maps of earlier generations, so their quorum must stop, and needs a recovery.
+	table.recordEpoch("", clustermap.NewEpoch(heartbeat.ReservedGeneration, 0), current.Epoch)
 	table.recordFormatVersion(heartbeat.FormatVersion)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

@@ -60,7 +60,7 @@ func (c *controller) runMember(ctx context.Context) (err error) {
 		case <-time.After(interval):
 		case <-c.mapChanges:
 		case request := <-c.recoveries:
-			epoch, err := c.bootstrapGeneration(ctx)
+			epoch, err := c.bootstrapGeneration(ctx, request.generation)
 			request.result <- recoveryResult{epoch: epoch, err: err}
 			if errors.Is(err, etcdmember.ErrUnusable) {
 				return err

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,11 @@ const (
 	bootstrapTimeout = 45 * time.Second
 )
 
-type recoveryRequest struct{ result chan recoveryResult }
+type recoveryRequest struct {
+	// generation is as in protocol.Recovery.
+	generation uint64
+	result     chan recoveryResult
+}
 
 type recoveryResult struct {
 	epoch clustermap.Epoch
@@ -36,7 +41,7 @@ func (c *controller) handleRecovery(ctx context.Context, recovery protocol.Recov
 	if err != nil {
 		return protocol.EpochMessage{}, err
 	}
-	request := recoveryRequest{result: make(chan recoveryResult, 1)}
+	request := recoveryRequest{generation: recovery.Generation, result: make(chan recoveryResult, 1)}
 	select {
 	case c.recoveries <- request:
 		result := <-request.result
@@ -50,7 +55,10 @@ func (c *controller) handleRecovery(ctx context.Context, recovery protocol.Recov
 
 // bootstrapGeneration replaces the member with a new etcd cluster that has no other voter, and
 // publishes its first map. Until then nothing has left this process, so a failure can be retried.
-func (c *controller) bootstrapGeneration(ctx context.Context) (clustermap.Epoch, error) {
+func (c *controller) bootstrapGeneration(ctx context.Context, reservedGeneration uint64) (clustermap.Epoch, error) {
+	if highest := c.getHighestEpoch(); reservedGeneration > 0 && highest > clustermap.NewEpoch(reservedGeneration, 0) {
+		return 0, fmt.Errorf("a later recovery has superseded this one: generation=%d laterGeneration=%d", reservedGeneration, highest.GetGeneration())
+	}
 	// A follower has not compared etcd with the nodes' maps, so the check is made here.
 	if active, status := c.getRaftStatus(); status.Leader != "" {
 		if _, err := c.readVerifiedMap(ctx, active); err == nil || errors.Is(err, errUnverified) {
@@ -65,7 +73,7 @@ func (c *controller) bootstrapGeneration(ctx context.Context) (clustermap.Epoch,
 	if !isController {
 		return 0, errRemoved
 	}
-	generation := chooseGeneration(c.getHighestEpoch().GetGeneration(), founderIndex, len(base.Controllers))
+	generation := cmp.Or(reservedGeneration, protocol.ChooseGeneration(c.getHighestEpoch().GetGeneration(), founderIndex, len(base.Controllers)))
 	next := createRecoveredMap(base, generation)
 	if err := c.bootstrapSession(generation, []clustermap.Controller{base.Controllers[founderIndex]}); err != nil {
 		return 0, err
@@ -80,16 +88,6 @@ func (c *controller) bootstrapGeneration(ctx context.Context) (clustermap.Epoch,
 	}
 	c.logger.Warn("recovered the controllers", "base_epoch", base.Epoch, "epoch", next.Epoch, "generation", generation)
 	return next.Epoch, c.store.Install(next)
-}
-
-// chooseGeneration returns the lowest generation above highestGeneration that belongs to the founder.
-// No two controllers share a generation, so of two concurrent recoveries one supersedes the other.
-func chooseGeneration(highestGeneration uint64, founderIndex, controllerCount int) uint64 {
-	generation := highestGeneration + 1
-	for (generation-1)%uint64(controllerCount) != uint64(founderIndex) {
-		generation++
-	}
-	return generation
 }
 
 // createRecoveredMap returns base under the first epoch of generation. An unreachable node may hold

@@ -99,12 +99,15 @@ func TestNodeMustBeInItsMap(t *testing.T) {
 func TestRecoveryNeedsAMajorityOrTheFaultBudget(t *testing.T) {
 	for _, testCase := range []struct {
 		nodesPerRegion, missingCount int
-		isAllowed                    bool
-	}{{3, 5, true}, {3, 6, false}, {10, 14, true}, {10, 15, false}, {10, 20, false}} {
+		acceptsMinority, isAllowed   bool
+	}{
+		{3, 4, false, true}, {3, 5, false, false}, {3, 5, true, true}, {3, 6, true, false},
+		{10, 14, false, true}, {10, 15, true, false}, {10, 20, true, false},
+	} {
 		current := membershiptest.CreateMap(t, testCase.nodesPerRegion)
 		epochs := slices.Repeat([]clustermap.Epoch{current.Epoch}, len(current.Nodes))
 		clear(epochs[:testCase.missingCount])
-		if _, err := planRecoveryFromEpochs(current, epochs, "founder"); (err == nil) != testCase.isAllowed {
+		if _, err := planRecoveryFromEpochs(current, epochs, "founder", testCase.acceptsMinority); (err == nil) != testCase.isAllowed {
 			t.Errorf("%+v: err=%v", testCase, err)
 		}
 	}

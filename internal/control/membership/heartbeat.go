@@ -64,6 +64,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	current := a.GetMap()
 	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
 	heartbeat.FormatVersion = current.FormatVersion
+	heartbeat.ReservedGeneration = a.store.GetReservedGeneration()
 	heartbeat.FreeBytes = a.freeBytes.Load()
 	heartbeat.StoredBytes = a.storedBytes.Load()
 	if a.countUploads != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
@@ -34,6 +36,8 @@ type RecoveryRequest struct {
 	Apply bool `json:"apply,omitempty"`
 	// Epoch, if set, must be the epoch of the newest map.
 	Epoch *clustermap.Epoch `json:"epoch,omitempty"`
+	// AcceptsMinority states that the nodes that do not answer are stopped or lost, and not cut off.
+	AcceptsMinority bool `json:"accept_minority,omitempty"`
 }
 
 // RecoveryPlan describes a recovery from a lost controller quorum.
@@ -45,6 +49,8 @@ type RecoveryPlan struct {
 	Founder            string   `json:"founder"`
 	ReachableNodeCount int      `json:"reachable_node_count"`
 	UnreachableNodes   []string `json:"unreachable_nodes"`
+	// highestGeneration is the highest that a reachable process has or has reserved.
+	highestGeneration uint64
 }
 
 func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest) (RecoveryPlan, error) {
@@ -53,7 +59,7 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
-	plan, err := a.planRecovery(ctx, caller)
+	plan, err := a.planRecovery(ctx, caller, request.AcceptsMinority)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
@@ -63,7 +69,15 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	if !request.Apply {
 		return plan, nil
 	}
-	recovery := protocol.Recovery{EncodedMap: a.GetMap().Encode(), Caller: audit.GetOperation(ctx).Caller}
+	base := a.GetMap()
+	recovery := protocol.Recovery{EncodedMap: base.Encode(), Caller: audit.GetOperation(ctx).Caller}
+	// A node of release 0.5.0 reserves nothing.
+	if base.AllowsFormat(clustermap.FormatVersion3) {
+		recovery.Generation, err = a.reserveGeneration(ctx, caller, base, plan, request.AcceptsMinority)
+		if err != nil {
+			return RecoveryPlan{}, err
+		}
+	}
 	reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, plan.Founder, protocol.MethodRecover, recoveryTimeout, recovery)
 	if err != nil {
 		return RecoveryPlan{}, fmt.Errorf("recover on controller=%s: %w", plan.Founder, err)
@@ -72,8 +86,34 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	return plan, a.CatchUp(ctx, plan.Founder, reply.Epoch)
 }
 
+// reserveGeneration returns a generation that enough nodes have reserved while none had a newer map than base.
+func (a *Agent) reserveGeneration(
+	ctx context.Context, caller rpc.Caller, base *clustermap.Map, plan RecoveryPlan, acceptsMinority bool,
+) (uint64, error) {
+	founderIndex, isController := protocol.FindController(base, plan.Founder)
+	if !isController {
+		return 0, fmt.Errorf("founder=%s is no controller of the newest map: repeat the command", plan.Founder)
+	}
+	highestGeneration := max(plan.highestGeneration, base.Epoch.GetGeneration())
+	reservation := protocol.Reservation{
+		Generation: protocol.ChooseGeneration(highestGeneration, founderIndex, len(base.Controllers)), BaseEpoch: base.Epoch,
+	}
+	states, failures := callMembers(listMembers(base)[len(base.Controllers):], func(name string) (protocol.MapState, error) {
+		if name == a.name {
+			return a.store.ReserveGeneration(reservation)
+		}
+		return protocol.Call[protocol.MapState](ctx, caller, name, protocol.MethodReserveGeneration, queryTimeout, reservation)
+	})
+	if _, err := planRecoveryFromEpochs(base, listNodeEpochs(base, states), plan.Founder, acceptsMinority); err != nil {
+		name := slices.Min(slices.Collect(maps.Keys(failures)))
+		return 0, fmt.Errorf("too few nodes have reserved generation=%d, so repeat the command: failedNodeCount=%d node=%s: %w",
+			reservation.Generation, len(failures), name, failures[name])
+	}
+	return reservation.Generation, nil
+}
+
 // planRecovery installs the newest map that any reachable process holds, and selects the founder.
-func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller) (RecoveryPlan, error) {
+func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller, acceptsMinority bool) (RecoveryPlan, error) {
 	status, err := a.waitForStableStatus(ctx)
 	if err != nil {
 		return RecoveryPlan{}, err
@@ -91,20 +131,25 @@ func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller) (RecoveryPl
 		return RecoveryPlan{}, errors.New("no controller is reachable: start at least one, with --replace if its disk is lost")
 	}
 	for _, report := range status.Controllers {
-		if err := a.CatchUp(ctx, report.Name, report.Epoch); err != nil {
+		if err := a.store.FetchRecoveryBase(ctx, caller, report.Name, report.Epoch); err != nil {
 			return RecoveryPlan{}, err
 		}
 	}
 	for range maxQueryRoundCount {
 		current := a.GetMap()
-		epochs := a.queryNodeEpochs(ctx, caller, current)
+		states, _ := a.queryMembers(ctx, caller, listMembers(current)[len(current.Controllers):])
+		epochs := listNodeEpochs(current, states)
 		for index, epoch := range epochs {
-			if err := a.CatchUp(ctx, current.Nodes[index].Name, epoch); err != nil {
+			if err := a.store.FetchRecoveryBase(ctx, caller, current.Nodes[index].Name, epoch); err != nil {
 				return RecoveryPlan{}, err
 			}
 		}
 		if a.GetMap() == current {
-			return planRecoveryFromEpochs(current, epochs, founder.Name)
+			plan, err := planRecoveryFromEpochs(current, epochs, founder.Name, acceptsMinority)
+			for _, state := range states {
+				plan.highestGeneration = max(plan.highestGeneration, state.GetHighestGeneration())
+			}
+			return plan, err
 		}
 	}
 	return RecoveryPlan{}, fmt.Errorf("the map changed during each of roundCount=%d rounds of queries, so a controller quorum is still at work", maxQueryRoundCount)
@@ -144,9 +189,8 @@ func isMajorityRunning(status ControllerStatus) bool {
 	return count*2 > len(status.Controllers)
 }
 
-// queryNodeEpochs returns the map epoch of each node of current; 0 for a removed or unreachable node.
-func (a *Agent) queryNodeEpochs(ctx context.Context, caller rpc.Caller, current *clustermap.Map) []clustermap.Epoch {
-	states, _ := a.queryMembers(ctx, caller, listMembers(current)[len(current.Controllers):])
+// listNodeEpochs returns the map epoch of each node of current; 0 for a node without a state.
+func listNodeEpochs(current *clustermap.Map, states map[string]protocol.MapState) []clustermap.Epoch {
 	epochs := make([]clustermap.Epoch, len(current.Nodes))
 	for index, node := range current.Nodes {
 		epochs[index] = states[node.Name].Epoch
@@ -154,11 +198,16 @@ func (a *Agent) queryNodeEpochs(ctx context.Context, caller rpc.Caller, current 
 	return epochs
 }
 
-// planRecoveryFromEpochs refuses a recovery that too few nodes answered: the others may hold a newer map.
-func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, founder string) (RecoveryPlan, error) {
+// planRecoveryFromEpochs refuses a recovery that too few nodes answered: the others may hold a newer map, or may
+// be recovering on the other side of a partition. Any two majorities of the serving nodes share one.
+func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, founder string, acceptsMinority bool) (RecoveryPlan, error) {
 	plan := RecoveryPlan{Epoch: current.Epoch, Founder: founder, UnreachableNodes: []string{}}
 	var missing []durability.Holder
+	servingCount := 0
 	for index, node := range current.Nodes {
+		if node.State.IsServing() {
+			servingCount++
+		}
 		if epochs[index] != 0 {
 			plan.ReachableNodeCount++
 		} else if node.State.IsServing() {
@@ -166,9 +215,16 @@ func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, 
 			missing = append(missing, durability.Holder{Region: node.Region, Machine: node.Machine})
 		}
 	}
-	if plan.ReachableNodeCount <= len(missing) && !durability.IsWithinFaultBudget(missing) {
-		return RecoveryPlan{}, fmt.Errorf("reachableNodeCount=%d against unreachableNodeCount=%d: the unreachable nodes may hold a newer map; start them or heal the network first",
-			plan.ReachableNodeCount, len(missing))
+	counts := fmt.Sprintf("reachableNodeCount=%d against unreachableNodeCount=%d", servingCount-len(missing), len(missing))
+	switch {
+	case 2*len(missing) < servingCount:
+		return plan, nil
+	case !durability.IsWithinFaultBudget(missing):
+		return RecoveryPlan{}, fmt.Errorf("%s: the unreachable nodes may hold a newer map; start them or heal the network first", counts)
+	case !acceptsMinority:
+		return RecoveryPlan{}, fmt.Errorf("%s: if the others are cut off, they can recover too; heal the network first, "+
+			"or pass --accept-minority if they are stopped or lost", counts)
+	default:
+		return plan, nil
 	}
-	return plan, nil
 }

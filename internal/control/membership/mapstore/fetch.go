@@ -149,6 +149,8 @@ func (s *Store) HandleRPC(incoming rpc.Incoming) ([]byte, error) {
 		return s.EncodeUpdate(request.Epoch), nil
 	case protocol.MethodGetEpoch:
 		return json.Marshal(s.GetState())
+	case protocol.MethodReserveGeneration:
+		return protocol.Serve(incoming, s.ReserveGeneration)
 	case protocol.MethodPrepareUpgrade:
 		return protocol.Serve(incoming, s.PrepareUpgrade)
 	default:

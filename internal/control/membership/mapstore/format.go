@@ -16,6 +16,7 @@ func (s *Store) GetState() protocol.MapState {
 		FormatVersion:       current.FormatVersion,
 		NewestFormatVersion: clustermap.NewestFormatVersion,
 		Incarnation:         s.incarnation,
+		ReservedGeneration:  s.GetReservedGeneration(),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,8 @@ type directoryWriter struct {
 	allocator    workers.Latest
 	reserveBytes atomic.Int64
 	allocatedAt  time.Time
+
+	reservationMutex sync.Mutex
 }
 
 // persistMap writes encodedMap to all directories at once, and waits gracePeriod for the others after the first success.

@@ -4,6 +4,7 @@
 // Invariants:
 //   - The epoch and the format version of the installed map never decrease, and its cluster ID never changes.
 //   - A map is fsynced before it is installed, unless Options.IsPersistenceOptional accepts it. GetDurableEpoch then tells.
+//   - No map of a generation below the reserved one is installed, except as the base of another recovery.
 //   - No map is installed while an action passed to WithMap runs.
 package mapstore
 
@@ -50,6 +51,8 @@ type Store struct {
 	writers        map[string]*directoryWriter // by directory; guarded by installMutex
 	bootstrapEpoch clustermap.Epoch            // Of Options.BootstrapMapPath, or 0.
 	durableEpoch   atomic.Uint64               // See GetDurableEpoch.
+	// reservedGeneration changes under installMutex.
+	reservedGeneration atomic.Uint64
 	// lastPersist is the write of a map that is in progress or has failed. It is nil after a successful one.
 	lastPersist atomic.Pointer[persistAttempt]
 	lastWrites  sync.Map // by directory, the channel that is closed when its latest write has ended
@@ -87,6 +90,7 @@ func Open(options Options) (*Store, error) {
 		store.bootstrapEpoch = bootstrap.Epoch
 	}
 	store.current.Store(newest)
+	store.reservedGeneration.Store(loadReservation(options, directories))
 	store.raiseDurableEpoch(newest.Epoch)
 	return store, nil
 }
@@ -120,7 +124,9 @@ func (s *Store) Subscribe(onChange func(*clustermap.Map)) {
 }
 
 // Install persists and installs next, unless the installed map is at least as new.
-func (s *Store) Install(next *clustermap.Map) error {
+func (s *Store) Install(next *clustermap.Map) error { return s.installMap(next, false) }
+
+func (s *Store) installMap(next *clustermap.Map, isRecoveryBase bool) error {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	previous := s.current.Load()
@@ -129,6 +135,10 @@ func (s *Store) Install(next *clustermap.Map) error {
 	}
 	if next.Epoch <= previous.Epoch {
 		return nil
+	}
+	if reserved := s.GetReservedGeneration(); next.Epoch.GetGeneration() < reserved && !isRecoveryBase {
+		return fmt.Errorf("install map: epoch=%d: a recovery has reserved generation=%d: if it has failed, repeat `coralreel cluster recover`",
+			next.Epoch, reserved)
 	}
 	if !next.AllowsFormat(previous.FormatVersion) {
 		return fmt.Errorf("install map: epoch=%d lowers formatVersion=%d to %d", next.Epoch, previous.FormatVersion, next.FormatVersion)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -27,6 +26,9 @@ const (
 	MethodPrepareUpgrade uint8 = 102 // Preparation -> MapState
 	MethodGetSettings    uint8 = 108 // empty -> SettingsReport
 	MethodCheckSettings  uint8 = 109 // SettingsCheck -> Rejections
+
+	// Served by nodes.
+	MethodReserveGeneration uint8 = 130 // Reservation -> MapState
 
 	// Served by controllers.
 	MethodHeartbeat uint8 = 110 // Heartbeat -> HeartbeatReply
@@ -57,13 +59,6 @@ type EpochMessage struct {
 	Epoch clustermap.Epoch `json:"epoch"`
 }
 
-// Recovery carries the map on which a controller bootstraps a new generation. The controller cannot fetch
-// it: after the loss of its disk it has only its bootstrap map, which may lack every current node.
-type Recovery struct {
-	EncodedMap []byte       `json:"encoded_map"`
-	Caller     audit.Caller `json:"caller"`
-}
-
 // Heartbeat tells a controller that the sending node is alive.
 type Heartbeat struct {
 	Epoch         clustermap.Epoch         `json:"epoch"`
@@ -75,6 +70,8 @@ type Heartbeat struct {
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
 	// StoredBytes is the size of its records, and is set together with FreeBytes. Release 0.5.0 omits the fast tier.
 	StoredBytes int64 `json:"stored_bytes,omitempty"`
+	// ReservedGeneration is as in MapState.
+	ReservedGeneration uint64 `json:"reserved_generation,omitempty"`
 	// UploadCount counts the uploads that it has begun as their gateway since its start.
 	UploadCount int64 `json:"upload_count,omitempty"`
 }

@@ -11,6 +11,8 @@ type MapState struct {
 	FormatVersion       clustermap.FormatVersion `json:"format_version"`        // Of the process's map.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version"` // Of the process's release.
 	Incarnation         uint64                   `json:"incarnation"`           // Random for each run. Only release 0.5.0 reads it.
+	// ReservedGeneration is that of the last Reservation that the process has granted.
+	ReservedGeneration uint64 `json:"reserved_generation,omitempty"`
 }
 
 // Preparation asks a process to keep the releases that do not support FormatVersion from starting on its disks.
