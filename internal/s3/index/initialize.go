@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -30,11 +31,11 @@ func Initialize(ctx context.Context, options Options) error {
 	if err := w.recoverPendingBatch(ctx); err != nil {
 		return err
 	}
-	return errors.Join(w.withdrawIfNotAlone(ctx), w.resignLease(ctx))
+	return errors.Join(w.resignLease(ctx), w.withdrawIfNotAlone(ctx))
 }
 
-// withdrawIfNotAlone makes a new database outdated if a concurrent Initialize has started another journal. Each
-// looks only after it has started its own, so at most one remains. A rebuild then restores an empty index.
+// withdrawIfNotAlone removes the new index if a concurrent Initialize has started another journal. Each
+// looks only after it has started its own, so at most one remains.
 func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
 	inventory, err := w.readInventory(ctx, nil)
 	isOther := func(video journal.Video) bool { return video.IndexID != w.state.IndexID }
@@ -42,8 +43,10 @@ func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
 		return err
 	}
 	ownIDs := slices.Concat(w.state.listMarkerIDs(), slices.Concat(w.state.TiebreakerIDs...), []string{w.uploads.segment.ID})
-	_, err = w.deleteVideos(ctx, ownIDs)
-	return errors.Join(ErrJournalExists, err)
+	_, deletionErr := w.deleteVideos(ctx, ownIDs)
+	_, dropErr := w.database.Execute(ctx, "DROP TABLE s3_schema")
+	return errors.Join(fmt.Errorf("another init has run at the same time, so repeat one if both have failed: %w", ErrJournalExists),
+		deletionErr, dropErr)
 }
 
 func (s *storage) initializeDatabase(ctx context.Context) error {

@@ -110,7 +110,7 @@ func (p *rebuildPlan) confirmMarkers(ctx context.Context) error {
 		// An export lacks the markers that were retired while it ran.
 		case errors.Is(readErr, client.ErrDeleted) || !listedIDs[markerID] && !p.options.Until.IsZero():
 			delete(p.markers, markerID)
-		case p.options.SkipsUnreadableMarkers:
+		case p.options.SkipsUnreadableMarkers || !p.mayProveEnd(markerID):
 			p.unreadableIDs = append(p.unreadableIDs, markerID)
 		default:
 			return fmt.Errorf("%w: %w: after an import, pass --until; if the cluster has lost it, pass --skip-unreadable-markers",
@@ -118,6 +118,14 @@ func (p *rebuildPlan) confirmMarkers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// mayProveEnd reports whether a last segment names the marker, or names none.
+func (p *rebuildPlan) mayProveEnd(markerID string) bool {
+	return slices.ContainsFunc(p.ends.branches, func(branch journal.Branch) bool {
+		state := p.ends.states[branch.BatchID]
+		return state.NextMarkerID == "" || markerID == state.NextMarkerID || markerID == state.OwnerMarkerID
+	})
 }
 
 // isComplete reports whether no batch has followed that of branch, and no takeover.

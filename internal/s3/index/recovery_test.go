@@ -249,7 +249,7 @@ func TestConcurrentInitializationsLeaveOneIndex(t *testing.T) {
 		second := buildOptions(createSQLitePath(t), listingHookStore{f.videos, func() { _ = Initialize(t.Context(), first) }})
 		requireError(t, Initialize(t.Context(), second), ErrJournalExists)
 		_, err := Open(t.Context(), buildOptions(second.Database, f.videos))
-		requireError(t, err, ErrStaleDatabase)
+		requireError(t, err, ErrNotInitialized)
 		f = f.openProcess(first)
 		f.submitRequest(Request{CreateBucket: &CreateBucket{Name: testBucket}}, nil)
 		f.requireEqualRebuild()
@@ -322,6 +322,14 @@ func TestSkippedMarkerDoesNotKeepACopyValid(t *testing.T) {
 		f.putObject("key", "new") // The marker is readable for this gateway.
 		_, err := Open(t.Context(), options)
 		requireError(t, err, ErrStaleDatabase)
+	})
+}
+
+func TestLostTiebreakerBlocksNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		store := damagedStore{f.videos, f.getHead().TiebreakerIDs[0][0]}
+		f.openProcess(f.rebuildWith(store, RebuildOptions{}, nil)).putObject("key", "text")
 	})
 }
 
@@ -428,5 +436,17 @@ func TestRebuildKeepsEveryCopyOfASegment(t *testing.T) {
 		for _, segment := range segments {
 			requireSuccess(t, f.videos.Stat(t.Context(), segment.ID))
 		}
+	})
+}
+
+func TestPendingBatchIsUploadedOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		initialCount := countVideos(t, f.videos.Store, videoid.ContentTypeS3Journal)
+		_, err := f.database.Execute(t.Context(), "CREATE TRIGGER is_full BEFORE INSERT ON s3_rows BEGIN SELECT RAISE(FAIL, 'full'); END")
+		requireSuccess(t, err)
+		f.submitRequest(f.buildPut("key", "text"), ErrUnavailable)
+		// The batch has added its segment, and has replaced a marker.
+		requireEqual(t, "journalVideoCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Journal), initialCount+1)
 	})
 }
