@@ -16,7 +16,6 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -89,9 +88,9 @@ type Client struct {
 	routes         videoRoutes
 	roundTrip      *roundTripEstimate // nil if Options.HedgeDelay was set
 	retries        retryBudget
-	adminEndpoints *endpointSet    // nil unless configured
-	ownedTransport *http.Transport // nil if Options.Transport was set
-	chunkBuffers   sync.Pool       // of *chunkBuffer
+	adminEndpoints *endpointSet          // nil unless configured
+	ownedTransport *replaceableTransport // nil if Options.Transport was set
+	chunkBuffers   sync.Pool             // of *chunkBuffer
 }
 
 type chunkBuffer [videoid.ChunkBytes]byte
@@ -118,7 +117,8 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	if options.Transport == nil {
-		c.ownedTransport = newTransport(options.RootCAs)
+		c.ownedTransport = new(replaceableTransport)
+		c.ownedTransport.setRootCAs(options.RootCAs)
 		c.options.Transport = c.ownedTransport
 	}
 	return c, nil
@@ -148,26 +148,10 @@ func (c *Client) configureEndpoints() (err error) {
 	return nil
 }
 
-// newTransport gives each request a connection of its own, which ends with a canceled request.
-func newTransport(rootCAs *x509.CertPool) *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	return &http.Transport{
-		Proxy:                 http.ProxyFromEnvironment,
-		TLSClientConfig:       &tls.Config{RootCAs: rootCAs},
-		Protocols:             &protocols,
-		DisableCompression:    true,
-		MaxIdleConnsPerHost:   maxIdleConnectionsPerEndpoint,
-		IdleConnTimeout:       time.Minute,
-		TLSHandshakeTimeout:   defaultStallTimeout,
-		ExpectContinueTimeout: time.Second,
-	}
-}
-
 // Close closes the client's idle connections. It does not affect operations in
 // progress, or a transport that the caller supplied.
 func (c *Client) Close() {
 	if c.ownedTransport != nil {
-		c.ownedTransport.CloseIdleConnections()
+		c.ownedTransport.current.Load().CloseIdleConnections()
 	}
 }

@@ -26,6 +26,20 @@ func (c *Client) FindEndpoint(ctx context.Context, id string) (baseURL string, e
 		}
 		route = route.withPreferred(append([]int{f.index}, f.preferred...))
 	}
+	baseURL, err = c.findHealthyEndpoint(ctx, route)
+	if err != nil {
+		return "", fmt.Errorf("find an endpoint of video %s: %w", parsedID.GetLabel(), err)
+	}
+	return baseURL, nil
+}
+
+// CheckHealth returns nil if one of Options.Endpoints passes a health check.
+func (c *Client) CheckHealth(ctx context.Context) error {
+	_, err := c.findHealthyEndpoint(ctx, c.endpoints)
+	return err
+}
+
+func (c *Client) findHealthyEndpoint(ctx context.Context, route *endpointSet) (baseURL string, err error) {
 	check := request{method: http.MethodGet, path: healthPath, isHedged: true}
 	err = c.executeRequest(ctx, route, check, func(a *attempt) error {
 		baseURL = a.endpoint.baseURL
@@ -33,8 +47,5 @@ func (c *Client) FindEndpoint(ctx context.Context, id string) (baseURL string, e
 		_, _ = io.Copy(io.Discard, io.LimitReader(a, maxProblemBytes)) // This only keeps the connection reusable.
 		return nil
 	})
-	if err != nil {
-		return "", fmt.Errorf("find an endpoint of video %s: %w", parsedID.GetLabel(), err)
-	}
-	return baseURL, nil
+	return baseURL, err
 }

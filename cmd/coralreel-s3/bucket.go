@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/platform/commandline"
+	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -27,6 +29,39 @@ func newBucketCommand(flags *globalFlags) *cobra.Command {
 // parseBucketName also accepts the spelling s3://BUCKET/ of the AWS CLI.
 func parseBucketName(argument string) string {
 	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(argument), "s3://"), "/")
+}
+
+// parseObjectKey reads a key or a prefix in bucketName. It also accepts the spelling s3://BUCKET/KEY, which a key
+// that starts with a slash needs, because /KEY is usually meant as a path.
+func parseObjectKey(bucketName, argument string) (string, error) {
+	bucketURL := "s3://" + bucketName + "/"
+	if key, isURL := strings.CutPrefix(argument, bucketURL); isURL {
+		return key, nil
+	}
+	switch {
+	case strings.HasPrefix(strings.ToLower(argument), "s3://"):
+		return "", commandline.NewUsageError("key=%q does not start with %s", argument, bucketURL)
+	case strings.HasPrefix(argument, "/"):
+		return "", commandline.NewUsageError(
+			"key=%q starts with a slash: omit it, or write %q if the keys really have one", argument, bucketURL+argument)
+	default:
+		return argument, nil
+	}
+}
+
+// parseRedirectTarget returns a bucket's RedirectURL. A URL needs its scheme, or any word would be a host.
+func parseRedirectTarget(argument string) (string, error) {
+	target := strings.TrimSpace(argument)
+	switch {
+	case strings.EqualFold(target, "off"):
+		return "", nil
+	case strings.EqualFold(target, protocol.RedirectToNodes):
+		return protocol.RedirectToNodes, nil
+	case !strings.Contains(target, "://"):
+		return "", errors.New("the target is not nodes, off, or a URL that starts with https:// or http://")
+	default:
+		return endpointurl.Parse(target, false)
+	}
 }
 
 func findBucket(ctx context.Context, names *index.Index, argument string) (*index.Bucket, error) {
@@ -106,7 +141,8 @@ func newSignCommand(flags *globalFlags) *cobra.Command {
 	}
 	prefix := command.Flags().
 		String("prefix", "", "also allow every key that starts with `PREFIX`, which ends with a slash")
-	lifetime := command.Flags().Duration("expires-in", time.Hour, "lifetime of the URL")
+	lifetime := new(time.Hour)
+	command.Flags().Var((*config.DurationFlag)(lifetime), "expires-in", "lifetime of the URL")
 	printResult := addResultPrinter(command)
 	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
 		if *lifetime < time.Second {
@@ -116,13 +152,17 @@ func newSignCommand(flags *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		key := arguments[1]
+		key, keyErr := parseObjectKey(bucket.Name, arguments[1])
+		keyPrefix, prefixErr := parseObjectKey(bucket.Name, *prefix)
+		if err := cmp.Or(keyErr, prefixErr); err != nil {
+			return err
+		}
 		path, err := access.SignReadPath(
 			bucket.ReadKeys[0],
 			access.ReadPath{
 				Bucket:    bucket.Name,
 				Key:       key,
-				Prefix:    cmp.Or(*prefix, key),
+				Prefix:    cmp.Or(keyPrefix, key),
 				ExpiresAt: time.Now().Add(*lifetime),
 			},
 		)
@@ -144,13 +184,7 @@ func newRedirectCommand(flags *globalFlags) *cobra.Command {
 		command,
 		func(command *cobra.Command, arguments []string, names *index.Index) (err error) {
 			update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldRedirectURL}
-			switch target := strings.TrimSpace(arguments[1]); strings.ToLower(target) {
-			case "off":
-			case protocol.RedirectToNodes:
-				update.Settings.RedirectURL = protocol.RedirectToNodes
-			default:
-				update.Settings.RedirectURL, err = endpointurl.Parse(target, false)
-			}
+			update.Settings.RedirectURL, err = parseRedirectTarget(arguments[1])
 			if err != nil {
 				return commandline.NewUsageError("%w", err)
 			}
@@ -173,10 +207,10 @@ overwrite, a delete, or a change of the policy or the read key for that long.`,
 	}
 	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
 		update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldStaleSeconds}
-		if text := strings.ToLower(strings.TrimSpace(arguments[1])); text != "off" {
-			duration, err := time.ParseDuration(text)
-			if err != nil || duration < 0 || duration > 24*time.Hour {
-				return commandline.NewUsageError("duration=%q is neither off nor a duration up to 24h, such as 10m", text)
+		if text := strings.TrimSpace(arguments[1]); !strings.EqualFold(text, "off") {
+			duration, err := config.ParseDuration(text)
+			if err != nil || duration > 24*time.Hour {
+				return commandline.NewUsageError("duration=%q is neither off nor a duration up to 24h, such as 10min", text)
 			}
 			update.Settings.StaleSeconds = int64(duration / time.Second)
 		}

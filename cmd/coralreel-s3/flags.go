@@ -70,7 +70,7 @@ func (flags *globalFlags) buildIndexOptions(command *cobra.Command, loaded *sett
 		Database:        loaded.Database,
 		NamesKey:        []byte(namesKey),
 		Store:           index.ClientStore{Client: storeClient},
-		CacheBytes:      loaded.CacheBytes,
+		CacheBytes:      int(loaded.CacheBytes),
 		CollectionDelay: loaded.CollectionDelay.Duration,
 		DayDuration:     loaded.DayDuration.Duration,
 		Logger:          slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),

@@ -123,6 +123,9 @@ func newKeyGrantCommand(flags *globalFlags) *cobra.Command {
 		}
 		grant.AccessKeyID = strings.TrimSpace(arguments[0])
 		grant.Bucket = parseBucketName(arguments[1])
+		if grant.Prefix, err = parseObjectKey(grant.Bucket, grant.Prefix); err != nil {
+			return err
+		}
 		return access.Accounts{Index: names, RootAccessKey: loaded.RootAccessKey}.AddGrant(command.Context(), grant)
 	})
 }

@@ -36,7 +36,7 @@ func newServeCommand(flags *globalFlags) *cobra.Command {
 		Use:   "serve",
 		Short: "Run a gateway",
 		Long: `Run a gateway until SIGINT or SIGTERM. It then fails its health check for drain_period,
-and gives its requests shutdown_timeout to end. SIGHUP reloads its TLS certificate,
+and gives its requests shutdown_timeout to end. SIGHUP reloads its TLS certificate, ca_file,
 gateway.tokens, read-url.keys and root.secret.`,
 		Example: "  coralreel-s3 serve --config s3.toml",
 		Args:    cobra.NoArgs,
@@ -83,7 +83,7 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
-	if err := options.Store.(index.ClientStore).CheckUploadLimit(command.Context(), loaded.ExtentBytes); err != nil {
+	if err := options.Store.(index.ClientStore).CheckUploadLimit(command.Context(), int64(loaded.ExtentBytes)); err != nil {
 		return err
 	}
 	options.IsGateway = true
@@ -122,13 +122,14 @@ func (p *gatewayProcess) loadReloadableFiles() error {
 func (p *gatewayProcess) reloadSecrets(server *protocol.Server) error {
 	token, tokenErr := p.settings.ReadSecret(secrets.GatewayTokensFile)
 	rootSecret, rootErr := p.settings.ReadSecret(settings.RootSecretFile)
-	if err := errors.Join(tokenErr, rootErr); err != nil {
+	rootCAs, caErr := p.settings.ReadRootCAs()
+	if err := errors.Join(tokenErr, rootErr, caErr); err != nil {
 		return err
 	}
 	if err := p.loadReloadableFiles(); err != nil {
 		return err
 	}
-	return errors.Join(p.storeClient.SetToken(token), server.SetRootSecret(rootSecret))
+	return errors.Join(p.storeClient.SetToken(token), p.storeClient.SetRootCAs(rootCAs), server.SetRootSecret(rootSecret))
 }
 
 func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error) {
@@ -138,9 +139,9 @@ func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error)
 	}
 	extentStore, err := extents.NewStore(extents.Options{
 		Client:      p.storeClient,
-		ExtentBytes: p.settings.ExtentBytes,
-		SpoolBytes:  p.settings.SpoolBytes,
-		CacheBytes:  p.settings.VideoCacheBytes,
+		ExtentBytes: int64(p.settings.ExtentBytes),
+		SpoolBytes:  int64(p.settings.SpoolBytes),
+		CacheBytes:  int64(p.settings.VideoCacheBytes),
 		Logger:      p.logger,
 		Registerer:  p.registry,
 	})
@@ -152,7 +153,7 @@ func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error)
 		Extents:        extentStore,
 		RootAccessKey:  p.settings.RootAccessKey,
 		RootSecret:     rootSecret,
-		MinPartBytes:   p.settings.MinPartBytes,
+		MinPartBytes:   int64(p.settings.MinPartBytes),
 		MaxConnections: p.settings.MaxConnections,
 		Domain:         p.settings.Domain,
 		TrustedProxies: p.settings.ListTrustedProxies(),
@@ -190,6 +191,7 @@ func (p *gatewayProcess) serveListeners(ctx context.Context, server *protocol.Se
 			p.logger.Warn("the stored policies are checked only when a request needs them", "error", err)
 		}
 	}()
+	go p.monitorStore(ctx, server.SetStoreReachable)
 	failures := make(chan error, 2)
 	go func() { failures <- fmt.Errorf("listen_address: %w", server.Serve(listener)) }()
 	go func() { failures <- fmt.Errorf("metrics_listen_address: %w", metricsServer.ListenAndServe()) }()

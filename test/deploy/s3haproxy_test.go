@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -78,4 +79,15 @@ func TestS3HAProxyNamesTheClientWhileTheDatabaseIsSilent(t *testing.T) {
 		}
 		return fetchThroughS3Proxy(cluster, proxyURL, "[127.0.0.1] [https]")
 	})
+}
+
+// 2 KiB of metadata have room for 1,024 names of two bytes.
+func TestS3HAProxyPassesTheLargestMetadata(t *testing.T) {
+	cluster, proxyURL := startS3HAProxy(t, "example.com", func(writer http.ResponseWriter, _ *http.Request) {
+		for entryIndex := range 1024 {
+			writer.Header().Set(fmt.Sprintf("x-amz-meta-%02s", strconv.FormatInt(int64(entryIndex), 36)), "")
+		}
+		fmt.Fprint(writer, "content")
+	})
+	testcluster.WaitUntil(t, "a read succeeds", func() error { return fetchThroughS3Proxy(cluster, proxyURL, "content") })
 }

@@ -25,8 +25,9 @@ func DecodeFile(path string, target any) error {
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if syntax, isSyntax := errors.AsType[*toml.DecodeError](err); isSyntax {
-		line, _ := syntax.Position()
-		return fmt.Errorf("line %d: %w\n%s", line, err, syntax.String())
+		// syntax.String would quote the surrounding lines, which may have a password.
+		line, column := syntax.Position()
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
 	}
 	return err
 }

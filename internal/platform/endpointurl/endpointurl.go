@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"strings"
 )
 
@@ -40,7 +41,11 @@ func parseURL(text string) (parsed *url.URL, isValid bool) {
 		parsed.User == nil && !strings.ContainsAny(text, "?#")
 }
 
+// secretPattern matches the credentials, the query and the fragment of a URL, even of a malformed one.
+var secretPattern = regexp.MustCompile(`(?s)^(\w+://)?.*(@)|([?#]).+`)
+
 func newInvalidError(field, value string) error {
+	value = secretPattern.ReplaceAllString(value, "${1}${3}***${2}")
 	return fmt.Errorf("%s %q: expected http://HOST:PORT or https://HOST:PORT", field, value)
 }
 

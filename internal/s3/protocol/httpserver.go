@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"reflect"
@@ -14,8 +15,11 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/platform/congestion"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/s3/access"
 )
 
 // writeBufferBytes lets one system call send the header and the body of a small object.
@@ -32,6 +36,8 @@ func (s *Server) configureHTTP(server *fasthttp.Server) {
 	s.http = server
 	s.http.WriteBufferSize = writeBufferBytes
 	s.http.CloseOnShutdown = true
+	s.http.Concurrency = math.MaxInt32 // limitingListener applies MaxConnections.
+	s.connections = semaphore.NewWeighted(int64(s.backend.MaxConnections))
 	s.http.Handler = func(request *fasthttp.RequestCtx) {
 		// ReadTimeout bounds the header and the body's first 8 KiB. The rest has only the idle timeout.
 		getConnection(request).hasReadDeadline.Store(false)
@@ -41,8 +47,13 @@ func (s *Server) configureHTTP(server *fasthttp.Server) {
 		}
 	}
 	s.http.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
-		if state == fasthttp.StateActive {
+		switch state {
+		case fasthttp.StateActive:
 			unwrapConnection(connection).isUsed = true
+		case fasthttp.StateIdle: // The connection is kept, so its last body was read to the end.
+			unwrapConnection(connection).shouldLinger.Store(false)
+		case fasthttp.StateClosed, fasthttp.StateHijacked:
+			s.connections.Release(1)
 		}
 	}
 	reportError := s.http.ErrorHandler
@@ -81,21 +92,32 @@ func writeError(request *fasthttp.RequestCtx, err error) {
 // Serve serves the connections of listener until Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	s.http.ReadTimeout = s.idleTimeout
-	listener = timeoutListener{congestion.WrapListener(listener), s.idleTimeout}
+	listener = timeoutListener{httputil.RetryAccepts(congestion.WrapListener(listener), s.backend.Logger), s.idleTimeout}
 	if s.backend.TLSConfig != nil {
 		listener = tlsListener{listener, s.backend.TLSConfig, &s.backend.buffers}
 	}
-	return s.http.Serve(listener)
+	return s.http.Serve(limitingListener{listener, s.connections, semaphore.NewWeighted(maxRefusalCount)})
 }
 
 // StartDrain fails the health check, and closes each connection after its next response. Requests still succeed.
 func (s *Server) StartDrain() { s.isDraining.Store(true) }
 
+// SetStoreReachable with false fails the health check.
+func (s *Server) SetStoreReachable(isReachable bool) { s.isStoreUnreachable.Store(!isReachable) }
+
 // Shutdown closes the listener, and waits for the requests in progress for at most timeout.
 func (s *Server) Shutdown(timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return s.http.ShutdownWithContext(ctx)
+	// fasthttp closes the idle connections one by one without checking ctx, and each close of TLS can block.
+	results := make(chan error, 1)
+	go func() { results <- s.http.ShutdownWithContext(ctx) }()
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // checkHealth answers OPTIONS at once, whatever the state of the database.
@@ -105,6 +127,9 @@ func (s *Server) checkHealth(c fiber.Ctx) error {
 	}
 	if c.Method() == http.MethodOptions {
 		return nil
+	}
+	if s.isStoreUnreachable.Load() {
+		return access.NewUnavailableError("video store")
 	}
 	return s.backend.Index.CheckHealth(indexContext)
 }

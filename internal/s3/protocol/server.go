@@ -23,6 +23,7 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/access"
@@ -65,8 +66,11 @@ type Server struct {
 	router   atomic.Pointer[router]
 	metrics  *requestMetrics
 	// idleTimeout bounds each read from a connection, and the whole header of a request.
-	idleTimeout time.Duration
-	isDraining  atomic.Bool
+	idleTimeout        time.Duration
+	isDraining         atomic.Bool
+	isStoreUnreachable atomic.Bool
+	// connections has a unit for each of MaxConnections.
+	connections *semaphore.Weighted
 }
 
 // NewServer returns a Server that is ready to Serve.

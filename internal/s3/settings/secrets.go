@@ -51,15 +51,25 @@ func (s *Settings) CreateMissingSecrets() error {
 // NewClient returns a client of the cluster that sends token.
 func (s *Settings) NewClient(token string) (*client.Client, error) {
 	options := client.Options{Endpoints: s.Endpoints, Token: token, DeletesS3Videos: true}
-	if s.CAFile != "" {
-		certificatesPEM, err := os.ReadFile(s.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("read ca_file: %w", err)
-		}
-		options.RootCAs = x509.NewCertPool()
-		if !options.RootCAs.AppendCertsFromPEM([]byte(textinput.TrimText(string(certificatesPEM)))) {
-			return nil, fmt.Errorf("ca_file=%q has no PEM certificate", s.CAFile)
-		}
+	var err error
+	if options.RootCAs, err = s.ReadRootCAs(); err != nil {
+		return nil, err
 	}
 	return client.New(options)
+}
+
+// ReadRootCAs returns the certificates of ca_file, or nil for those of the system.
+func (s *Settings) ReadRootCAs() (*x509.CertPool, error) {
+	if s.CAFile == "" {
+		return nil, nil
+	}
+	certificatesPEM, err := os.ReadFile(s.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("read ca_file: %w", err)
+	}
+	rootCAs := x509.NewCertPool()
+	if !rootCAs.AppendCertsFromPEM([]byte(textinput.TrimText(string(certificatesPEM)))) {
+		return nil, fmt.Errorf("ca_file=%q has no PEM certificate", s.CAFile)
+	}
+	return rootCAs, nil
 }

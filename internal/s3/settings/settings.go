@@ -32,9 +32,9 @@ type Duration struct{ time.Duration }
 
 // UnmarshalText accepts only a positive duration.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(strings.TrimSpace(string(text)))
+	d.Duration, err = config.ParseDuration(string(text))
 	if err != nil || d.Duration <= 0 {
-		return fmt.Errorf("%q is not a positive duration such as \"15m\"", text)
+		return fmt.Errorf("%q is not a positive duration in ms, s, min, h or d, such as \"15min\"", text)
 	}
 	return nil
 }
@@ -74,15 +74,15 @@ type Settings struct {
 	DrainPeriod     Duration `toml:"drain_period"`
 	ShutdownTimeout Duration `toml:"shutdown_timeout"`
 
-	MinPartBytes int64 `toml:"min_part_bytes"`
-	ExtentBytes  int64 `toml:"extent_bytes"`
+	MinPartBytes config.ByteCount `toml:"min_part_bytes"`
+	ExtentBytes  config.ByteCount `toml:"extent_bytes"`
 	// SpoolBytes and VideoCacheBytes may be 0.
-	SpoolBytes      int64 `toml:"spool_bytes"`
-	VideoCacheBytes int64 `toml:"video_cache_bytes"`
+	SpoolBytes      config.ByteCount `toml:"spool_bytes"`
+	VideoCacheBytes config.ByteCount `toml:"video_cache_bytes"`
 	// Zero selects the default of package index.
-	CacheBytes      int      `toml:"cache_bytes"`
-	CollectionDelay Duration `toml:"collection_delay"`
-	DayDuration     Duration `toml:"day_duration"`
+	CacheBytes      config.ByteCount `toml:"cache_bytes"`
+	CollectionDelay Duration         `toml:"collection_delay"`
+	DayDuration     Duration         `toml:"day_duration"`
 }
 
 // Load reads and validates the configuration file at path.
@@ -103,7 +103,8 @@ func Load(path string) (*Settings, error) {
 	}
 	err := config.DecodeFile(path, s)
 	s.Domain = strings.Trim(strings.ToLower(s.Domain), ". ")
-	if err := cmp.Or(err, s.validateValues()); err != nil {
+	if err := cmp.Or(err, validateDatabase("database", s.Database), validateDatabase("standby_database", s.StandbyDatabase),
+		s.validateValues()); err != nil {
 		return nil, fmt.Errorf("read configuration: path=%q: %w", path, err)
 	}
 	for _, value := range []*string{&s.CAFile, &s.Database, &s.SecretsDirectory, &s.TLSCertificateFile, &s.TLSKeyFile} {
