@@ -157,6 +157,21 @@ func TestSignedReadCoversItsPrefixOnly(t *testing.T) {
 	}
 }
 
+func TestPlaylistIsCachedOnlyForItsOwnMaxAge(t *testing.T) {
+	f := startFixture(t)
+	path := f.signReadPath("live.m3u8", "live.m3u8", 2*time.Hour)
+	for cacheControl, expected := range map[string]string{
+		"public":             "max-age=0, must-revalidate",
+		"private":            "max-age=0, must-revalidate, private",
+		"public, max-age=20": "max-age=20, must-revalidate",
+	} {
+		input := newPut("live.m3u8", "playlist")
+		input.CacheControl = &cacheControl
+		f.putObject(input)
+		f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, "playlist", "Cache-Control: "+expected)
+	}
+}
+
 func TestLimitCacheControl(t *testing.T) {
 	for cacheControl, expected := range map[string]string{
 		"":                                  "max-age=99, must-revalidate",

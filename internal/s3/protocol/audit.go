@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3err"
@@ -20,7 +21,7 @@ var auditedOperations = []string{
 	"PutBucketPolicy", "DeleteBucketPolicy", "PutBucketCors", "DeleteBucketCors", "BucketLifecycle",
 }
 
-// hasKeyLinesKey marks a request that has an audit line for each of its keys.
+// hasKeyLinesKey marks a request that has an audit line for each of its keys. It stores the objects of deleteAuditedKeys.
 type hasKeyLinesKey struct{}
 
 func getCaller(ctx context.Context) audit.Caller {
@@ -29,21 +30,44 @@ func getCaller(ctx context.Context) audit.Caller {
 
 // deleteAuditedKeys is deleteKeys for an authorized request, with the audit lines of each key.
 func (b *objectBackend) deleteAuditedKeys(ctx context.Context, bucket string, objects []types.ObjectIdentifier) ([]error, error) {
-	getRequest(ctx).SetUserValue(hasKeyLinesKey{}, true)
-	caller := getCaller(ctx)
+	getRequest(ctx).SetUserValue(hasKeyLinesKey{}, objects)
 	operations := make([]*audit.Operation, len(objects))
 	for objectIndex, object := range objects {
-		operation := b.audit.NewOperation("DeleteObject", caller)
-		operation.AddField("bucket", bucket)
-		operation.AddField("key", *object.Key)
-		operation.RecordStart()
-		operations[objectIndex] = operation
+		operations[objectIndex] = b.newDeletionOperation(ctx, bucket, *object.Key)
+		operations[objectIndex].RecordStart()
 	}
 	keyErrors, err := b.deleteKeys(ctx, bucket, objects)
 	for objectIndex, operation := range operations {
 		operation.RecordResponse(describeDeletion(cmp.Or(err, keyErrors[objectIndex])))
 	}
 	return keyErrors, err
+}
+
+func (b *objectBackend) newDeletionOperation(ctx context.Context, bucket, key string) *audit.Operation {
+	operation := b.audit.NewOperation("DeleteObject", getCaller(ctx))
+	operation.AddField("bucket", bucket)
+	operation.AddField("key", key)
+	return operation
+}
+
+// auditRefusedKeys records the failures of DeleteObjects whose keys the library has not passed to deleteAuditedKeys.
+func (b *objectBackend) auditRefusedKeys(c fiber.Ctx, failures []types.Error) {
+	auditedObjects, _ := c.Locals(hasKeyLinesKey{}).([]types.ObjectIdentifier)
+	c.Locals(hasKeyLinesKey{}, auditedObjects)
+	isAudited := map[[2]string]bool{}
+	for _, object := range auditedObjects {
+		isAudited[[2]string{*object.Key, aws.ToString(object.VersionId)}] = true
+	}
+	for _, failure := range failures {
+		if isAudited[[2]string{*failure.Key, aws.ToString(failure.VersionId)}] {
+			continue
+		}
+		statusCode := http.StatusBadRequest // The result has no status for a key.
+		if *failure.Code == "AccessDenied" {
+			statusCode = http.StatusForbidden
+		}
+		b.newDeletionOperation(c.RequestCtx(), c.Params("bucket"), *failure.Key).RecordResponse(statusCode, *failure.Code)
+	}
 }
 
 func describeDeletion(err error) (statusCode int, errorCode string) {

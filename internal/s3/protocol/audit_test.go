@@ -1,26 +1,23 @@
 package protocol
 
 import (
-	"log/slog"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/coralreel/coralreel/internal/s3/access"
 )
 
+var variableFieldPattern = regexp.MustCompile(`time=\S+ level=\S+ msg=| address=127\S+| bucket=videos`)
+
 func TestDeletesNameTheirAccessKey(t *testing.T) {
-	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer logFile.Close()
-	f := startFixture(t, func(options *Options) { options.Logger = slog.New(slog.NewTextHandler(logFile, nil)) })
+	editOptions, readLog := captureLog(t)
+	f := startFixture(t, editOptions)
 	deletion := &s3.DeleteObjectInput{Bucket: new(testBucket), Key: new("a\nb")}
-	_, err = f.root.DeleteObject(t.Context(), deletion)
+	_, err := f.root.DeleteObject(t.Context(), deletion)
 	f.requireSuccess(err)
 	_, err = f.newClient("root", "wrong-secret").DeleteObject(t.Context(), deletion)
 	f.expectCode(err, "SignatureDoesNotMatch")
@@ -37,9 +34,7 @@ func TestDeletesNameTheirAccessKey(t *testing.T) {
 	_, err = f.root.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(testBucket)})
 	f.requireSuccess(err)
 
-	content, err := os.ReadFile(logFile.Name())
-	f.requireSuccess(err)
-	actual := regexp.MustCompile(`time=\S+ level=\S+ msg=| address=127\S+| bucket=videos`).ReplaceAllString(string(content), "")
+	actual := variableFieldPattern.ReplaceAllString(readLog(), "")
 	const expected = `CreateBucket outcome=succeeded caller=root method=PUT status=200
 DeleteObject outcome=started caller=root key="a\nb"
 DeleteObject outcome=succeeded caller=root key="a\nb" status=204
@@ -55,4 +50,25 @@ DeleteBucket outcome=succeeded caller=root method=DELETE status=204`
 	if strings.TrimSpace(actual) != expected {
 		t.Errorf("actual:\n%s\nexpected:\n%s", actual, expected)
 	}
+}
+
+func TestDeniedKeyOfABatchIsAudited(t *testing.T) {
+	editOptions, readLog := captureLog(t)
+	f := startFixture(t, editOptions)
+	user := f.createAccessKey("USER")
+	grant := access.Grant{AccessKeyID: "USER", Bucket: testBucket, Prefix: "own/", CanDelete: true}
+	f.requireSuccess(access.Accounts{Index: f.names}.AddGrant(t.Context(), grant))
+	previousLog := readLog()
+	for _, objects := range [][]types.ObjectIdentifier{{{Key: new("own/a")}, {Key: new("b")}}, {{Key: new("c")}}} {
+		_, err := user.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+			Bucket: new(testBucket), Delete: &types.Delete{Objects: objects, Quiet: new(true)},
+		})
+		f.requireSuccess(err)
+	}
+	f.expectEqual("log", variableFieldPattern.ReplaceAllString(strings.TrimPrefix(readLog(), previousLog), ""),
+		`DeleteObject outcome=started caller=USER key=own/a
+DeleteObject outcome=succeeded caller=USER key=own/a status=204
+DeleteObject outcome=refused caller=USER key=b status=403 error=AccessDenied
+DeleteObject outcome=refused caller=USER key=c status=403 error=AccessDenied
+`)
 }

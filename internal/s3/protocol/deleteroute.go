@@ -10,6 +10,7 @@ import (
 	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3response"
 )
 
 // replaceDeleteObjectsRoute lets the gateway encode the result of DeleteObjects. The library answers 500 if that
@@ -20,6 +21,7 @@ func (s *Server) replaceDeleteObjectsRoute(app *fiber.App, deleteObjects control
 		if err != nil {
 			return response, err
 		}
+		s.backend.auditRefusedKeys(c, response.Data.(s3response.DeleteResult).Error)
 		encoded, err := xml.Marshal(response.Data)
 		response.Data = append([]byte(xml.Header), encoded...)
 		c.Response().Header.SetContentType(fiber.MIMEApplicationXML)

@@ -21,7 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// defaultMaxAge applies to a signed read of an object without Cache-Control, unless it is a playlist.
+// defaultMaxAge applies to a signed read of an object without a max-age, unless it is a playlist.
 const defaultMaxAge = time.Hour
 
 // serveSignedRead serves a path that access.SignReadPath has signed. The path is the credential, so every origin
@@ -136,8 +136,9 @@ func isPlaylist(key string, object *index.Object) bool {
 
 func setCacheControl(c fiber.Ctx, signedPath access.ReadPath, object *index.Object) {
 	cacheControl := object.Headers[cacheControlHeader]
-	if cacheControl == "" && isPlaylist(signedPath.Key, object) {
-		cacheControl = "max-age=0" // A live playlist is overwritten every few seconds.
+	if isPlaylist(signedPath.Key, object) {
+		// A live playlist is overwritten every few seconds. The object's own max-age follows, and takes precedence.
+		cacheControl = "max-age=0, " + cacheControl
 	}
 	c.Set(cacheControlHeader, limitCacheControl(cacheControl, time.Until(signedPath.ExpiresAt)))
 }
