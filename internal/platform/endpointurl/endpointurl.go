@@ -41,8 +41,8 @@ func parseURL(text string) (parsed *url.URL, isValid bool) {
 		parsed.User == nil && !strings.ContainsAny(text, "?#")
 }
 
-// secretPattern matches the credentials, the query and the fragment of a URL, even of a malformed one.
-var secretPattern = regexp.MustCompile(`(?s)^(\w+://)?.*(@)|([?#]).+`)
+// secretPattern matches the credentials and the parameter values of a URL, even of a malformed one.
+var secretPattern = regexp.MustCompile(`(?s)^(\w+://)?.*(@)|([?#][^=]*=).+`)
 
 func newInvalidError(field, value string) error {
 	value = secretPattern.ReplaceAllString(value, "${1}${3}***${2}")
