@@ -205,7 +205,8 @@ func TestSignedReadRedirectsOnlyWhatANodeCanServe(t *testing.T) {
 	f.requireSuccess(err)
 	signedPath, err := access.ParseReadPath(directory)
 	f.requireSuccess(err)
-	f.expectEqual("grant", []any{grant.ID.String(), grant.MediaType.String(), grant.ExpiresAt},
+	// A token expires a few milliseconds early, and never late.
+	f.expectEqual("grant", []any{grant.ID.String(), grant.MediaType.String(), grant.ExpiresAt.Add(time.Second - 1).Truncate(time.Second)},
 		[]any{f.listExtentIDs()[0], "video/mp4", signedPath.ExpiresAt})
 	f.expectReply(f.sendRequest(http.MethodGet, directory+"clip.mp4", "", "If-Match: "+etag), http.StatusOK, content)
 
