@@ -15,7 +15,10 @@ const avoidancePeriod = 5 * time.Second
 type endpoint struct {
 	baseURL  string
 	failedAt atomic.Pointer[time.Time] // nil if it never failed
-	health   endpointHealth
+	// stalledAt is the time of the last attempt that timed out, or nil.
+	stalledAt atomic.Pointer[time.Time]
+	health    endpointHealth
+	client    *Client
 
 	openAttemptCount atomic.Int64
 	setAttemptCount  *atomic.Int64 // the sum of openAttemptCount in this endpoint's set
@@ -28,9 +31,18 @@ func (e *endpoint) addOpenAttempts(count int64) {
 
 func (e *endpoint) recordFailure() { e.failedAt.Store(new(time.Now())) }
 
+// hasFailedRecently remains true after a stall until the endpoint responds, for which it starts a probe.
+// An operation that tried it instead would wait for another StallTimeout.
 func (e *endpoint) hasFailedRecently() bool {
-	failedAt := e.failedAt.Load()
-	return failedAt != nil && time.Since(*failedAt) < avoidancePeriod
+	if failedAt := e.failedAt.Load(); failedAt == nil || time.Since(*failedAt) < avoidancePeriod {
+		return failedAt != nil
+	}
+	stalledAt := e.stalledAt.Load()
+	isHung := stalledAt != nil && !e.health.hasRespondedSince(*stalledAt)
+	if isHung {
+		e.client.startHealthProbe(e, e.client.options.StallTimeout)
+	}
+	return isHung
 }
 
 // endpointSet is a ring of endpoints. Its order is random, so that the nodes of
@@ -49,7 +61,7 @@ func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 		if err != nil {
 			return nil, err
 		}
-		set.endpoints = append(set.endpoints, &endpoint{baseURL: baseURL, setAttemptCount: setAttemptCount})
+		set.endpoints = append(set.endpoints, &endpoint{baseURL: baseURL, client: c, setAttemptCount: setAttemptCount})
 	}
 	rand.Shuffle(len(set.endpoints), func(a, b int) { set.endpoints[a], set.endpoints[b] = set.endpoints[b], set.endpoints[a] })
 	return set, nil

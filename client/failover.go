@@ -110,6 +110,9 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	} else {
 		f.getEndpoint().recordFailure()
 	}
+	if errors.Is(failure, errStalled) {
+		f.getEndpoint().stalledAt.Store(new(time.Now()))
+	}
 	if f.failureCount++; f.failureCount >= f.client.options.MaxAttempts {
 		return f.wrapExhausted(failure)
 	}

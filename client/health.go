@@ -63,7 +63,7 @@ func (c *Client) waitUntilHedge(e *endpoint, results <-chan attemptResult) (resu
 		}
 		startTime := time.Now()
 		if silentCount > 0 {
-			c.startHealthProbe(e)
+			c.startHealthProbe(e, c.options.HedgeDelay)
 		}
 		select {
 		case result = <-results:
@@ -81,11 +81,11 @@ func (c *Client) waitUntilHedge(e *endpoint, results <-chan attemptResult) (resu
 
 // startHealthProbe makes e respond if it can. One probe at a time serves all reads. If e stays silent, other operations
 // avoid it, even while the read and its only hedge both wait for hung endpoints.
-func (c *Client) startHealthProbe(e *endpoint) {
+func (c *Client) startHealthProbe(e *endpoint, timeout time.Duration) {
 	if !e.health.isProbing.Swap(true) {
 		go func() {
 			defer e.health.isProbing.Store(false)
-			ctx, cancel := context.WithTimeout(context.Background(), c.options.HedgeDelay)
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
 			defer cancel()
 			startTime := time.Now()
 			status := c.sendProbe(ctx, e, healthPath, nil) // Any response is recorded in e.health.

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // Reader streams a range of a video. Every byte that it returns is verified, and
@@ -29,9 +30,11 @@ type Reader struct {
 	offset, end int64
 	transfers   transferSet // the next chunk of each contains offset
 	hasStalled  bool
-	buffer      *chunkBuffer // backs unread
-	unread      []byte       // verified, and not yet returned
-	err         error        // returned once unread is empty
+	// continuesView says that a refusal would truncate what the caller has received.
+	continuesView bool
+	buffer        *chunkBuffer // backs unread
+	unread        []byte       // verified, and not yet returned
+	err           error        // returned once unread is empty
 }
 
 // Download writes a whole video to destination and returns the number of bytes
@@ -57,11 +60,21 @@ func (c *Client) Open(ctx context.Context, id string) (*Reader, error) {
 // Verification needs whole chunks, so the transfer is rounded outward to
 // multiples of 256 KiB.
 func (c *Client) OpenRange(ctx context.Context, id string, offset, length int64) (*Reader, error) {
+	return c.openReader(ctx, id, offset, length, false)
+}
+
+// ContinueRange is OpenRange for a caller that has already passed earlier bytes of the same view on, from another
+// video or from a cache. An overloaded node, which refuses new views, delays this range instead.
+func (c *Client) ContinueRange(ctx context.Context, id string, offset, length int64) (*Reader, error) {
+	return c.openReader(ctx, id, offset, length, true)
+}
+
+func (c *Client) openReader(ctx context.Context, id string, offset, length int64, continuesView bool) (*Reader, error) {
 	parsedID, err := parseID(id)
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{client: c, id: parsedID, offset: offset, end: parsedID.GetSizeBytes()}
+	r := &Reader{client: c, id: parsedID, offset: offset, end: parsedID.GetSizeBytes(), continuesView: continuesView}
 	if offset < 0 || offset >= r.end || length == 0 {
 		return nil, r.wrapError(fmt.Errorf("%w: length=%d sizeBytes=%d", ErrInvalidRange, length, r.end))
 	}
@@ -73,7 +86,7 @@ func (c *Client) OpenRange(ctx context.Context, id string, offset, length int64)
 		return nil, r.wrapError(err)
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
-	r.getManifest = c.prefetchManifest(r.ctx, route, parsedID)
+	r.getManifest = c.prefetchManifest(r.ctx, route, parsedID, continuesView)
 	if err := r.fillBuffer(); err != nil {
 		_ = r.Close() // Close never fails.
 		return nil, err
@@ -83,12 +96,16 @@ func (c *Client) OpenRange(ctx context.Context, id string, offset, length int64)
 
 // prefetchManifest starts to fetch the manifest, so that it costs no round trip
 // of its own. The returned function waits for it.
-func (c *Client) prefetchManifest(ctx context.Context, route *endpointSet, id videoid.ID) func() (videoid.Manifest, error) {
+func (c *Client) prefetchManifest(ctx context.Context, route *endpointSet, id videoid.ID, continuesView bool) func() (videoid.Manifest, error) {
 	if id.GetManifestBytes() == 0 {
 		return func() (videoid.Manifest, error) { return nil, nil }
 	}
 	getManifest := sync.OnceValues(func() (manifest videoid.Manifest, err error) {
 		get := request{method: http.MethodGet, path: getVideoPath(id) + "/manifest", isHedged: true}
+		if continuesView {
+			get.header = http.Header{httputil.ContinuesViewField: {"1"}}
+			get.handlerTime = c.options.StallTimeout // It grows with each attempt that stalls on a full link.
+		}
 		err = c.executeRequest(ctx, route, get, func(a *attempt) (err error) {
 			if manifest, err = io.ReadAll(io.LimitReader(a, int64(id.GetManifestBytes())+1)); err != nil {
 				return a.wrapError(err)
@@ -184,7 +201,7 @@ func (r *Reader) prepareRetry(failure error) error {
 func (r *Reader) loadChunk() (err error) {
 	index, lastIndex := int(r.offset/videoid.ChunkBytes), int((r.end-1)/videoid.ChunkBytes)
 	if r.transfers.current == nil {
-		if r.transfers.current, err = startTransfer(r.ctx, r.failover, r.id, index, lastIndex, r.hasStalled && index > 0); err != nil {
+		if r.transfers.current, err = r.startTransfer(index, lastIndex); err != nil {
 			return err
 		}
 	}
@@ -203,6 +220,7 @@ func (r *Reader) loadChunk() (err error) {
 	}
 	r.unread = chunk[r.offset-start : min(int64(len(chunk)), r.end-start)]
 	r.offset += int64(len(r.unread))
+	r.continuesView = true
 	r.failover.recordProgress()
 	return nil
 }

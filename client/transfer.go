@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // pipelineDepth is the number of chunks queued between the network and the
@@ -22,13 +23,18 @@ type transfer struct {
 }
 
 // startTransfer requests the chunks from firstIndex to lastIndex, inclusive. It returns once the
-// response has begun, unless isAfterStall says that its header too may wait for a full link.
-func startTransfer(ctx context.Context, f *failover, id videoid.ID, firstIndex, lastIndex int, isAfterStall bool) (*transfer, error) {
-	get := request{method: http.MethodGet, path: getVideoPath(id), isHedged: true}
+// response has begun, unless a stall suggests that its header too may wait for a full link.
+func (r *Reader) startTransfer(firstIndex, lastIndex int) (*transfer, error) {
+	ctx, f, id := r.ctx, r.failover, r.id
+	isAfterStall := r.hasStalled && (firstIndex > 0 || r.continuesView)
+	get := request{method: http.MethodGet, path: getVideoPath(id), header: http.Header{}, isHedged: true}
+	if r.continuesView {
+		get.header.Set(httputil.ContinuesViewField, "1")
+	}
 	start := int64(firstIndex) * videoid.ChunkBytes
 	end := min(int64(lastIndex+1)*videoid.ChunkBytes, id.GetSizeBytes())
 	if end-start < id.GetSizeBytes() {
-		get.header = http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", start, end-1)}}
+		get.header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
 	}
 	var a *attempt
 	var err error
@@ -50,7 +56,7 @@ func startTransfer(ctx context.Context, f *failover, id videoid.ID, firstIndex, 
 			}
 		}
 	}
-	if lastIndex == 0 {
+	if lastIndex == 0 && !isAfterStall {
 		readResponse() // The first chunk alone leaves nothing to overlap, and follows its header at once.
 	} else {
 		a.extendStallTimeout()

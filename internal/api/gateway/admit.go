@@ -92,7 +92,7 @@ func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 		read.writeProblem(errNoMemory)
 		return true
 	}
-	if len(ranges) == 0 || ranges[0].start > 0 || read.request.IsAdmitted || read.admitView(ranges[0]) {
+	if len(ranges) == 0 || ranges[0].start > 0 || read.request.ContinuesView || read.request.IsAdmitted || read.admitView(ranges[0]) {
 		read.request.IsAdmitted = true
 		return false
 	}

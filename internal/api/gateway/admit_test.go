@@ -144,6 +144,10 @@ func TestOverloadedNodeServesOnlyHitsAndViewsInProgress(t *testing.T) {
 		if emptyRefusalCount < 80 {
 			t.Errorf("emptyRefusalCount=%d", emptyRefusalCount)
 		}
+		for index := range videoCount {
+			path, _ := videos.addVideo(2000 + index)
+			expectStatus(t, sendRequest(http.MethodGet, path+[]string{"", "?query"}[index%2], "Continues-View: 1"), http.StatusOK)
+		}
 		startedPath, _ := videos.addVideo(2 * videoid.ChunkBytes)
 		expectStatus(t, sendRequest(http.MethodGet, startedPath, "Range: bytes=300000-"), http.StatusPartialContent)
 	})

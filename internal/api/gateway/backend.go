@@ -25,6 +25,8 @@ type Backend interface {
 	AdmitRange(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error
 	// GetManifest returns the verified manifest, which is empty for a one-chunk video.
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
+	// GetManifestForStartedView is GetManifest, but must not be refused.
+	GetManifestForStartedView(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
 	// CheckVideo returns nil if the video is readable. It serves responses that have no video bytes.
 	CheckVideo(ctx context.Context, id videoid.ID) error
 	// VerifyVideo is CheckVideo, and also fails unless the disks deliver every byte of the video.

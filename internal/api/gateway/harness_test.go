@@ -94,6 +94,10 @@ func (backend *memoryBackend) AdmitRange(context.Context, videoid.ID, int, int) 
 	return nil
 }
 
+func (backend *memoryBackend) GetManifestForStartedView(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
+	return backend.GetManifest(ctx, id)
+}
+
 func (backend *memoryBackend) GetManifest(_ context.Context, id videoid.ID) (videoid.Manifest, error) {
 	content, err := backend.getVideo(id)
 	manifest, _ := videoid.ComputeManifest(content)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -141,9 +142,14 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
-	defer cancel()
-	manifest, err := server.options.Backend.GetManifest(ctx, id)
+	var manifest videoid.Manifest
+	if request.Header[httputil.ContinuesViewField] != nil { // Like the chunks of its view, it may wait for a full link.
+		manifest, err = server.options.Backend.GetManifestForStartedView(request.Context(), id)
+	} else {
+		ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
+		defer cancel()
+		manifest, err = server.options.Backend.GetManifest(ctx, id)
+	}
 	header := http.Header{"Content-Type": {"application/octet-stream"}, "Cache-Control": {server.caching.Load().directives}}
 	return response{status: http.StatusOK, header: header, body: manifest}, err
 }

@@ -34,6 +34,10 @@ import (
 // maxUploadCount bounds the uploads in progress, each of which buffers one chunk outside the chunkBudget, or two while it restarts.
 const maxUploadCount = 512
 
+// journalUploadCount more are reserved for the S3 journal, without which no S3 write succeeds. Its uploads are brief,
+// whereas an extent's lasts as long as its client sends.
+const journalUploadCount = 64
+
 // ErrNotDurable reports an upload that was refused because too few holders stored it.
 var ErrNotDurable = errors.New("too few holders can store the video to survive the loss of a region plus two machines")
 
@@ -79,7 +83,11 @@ func (uploader *Uploader) Upload(ctx context.Context, body io.Reader, mediaType 
 
 func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
 	defer uploader.uploadCount.Add(-1)
-	if uploader.uploadCount.Add(1) > maxUploadCount {
+	uploadCount := uploader.uploadCount.Add(1)
+	if mediaType == videoid.MediaTypeS3Journal {
+		uploadCount -= journalUploadCount
+	}
+	if uploadCount > maxUploadCount {
 		return videoid.ID{}, fmt.Errorf("%w: maxUploadCount=%d", wire.ErrOverloaded, maxUploadCount)
 	}
 	// This call refuses an upload before its body is read. The group is drawn again afterwards, because the

@@ -24,6 +24,8 @@ type extentReader struct {
 	// isPinned says that chunk is in the cache, and prevents the eviction of its segment.
 	isPinned bool
 	err      error
+	// continuesView says that the Reader has returned a chunk, so its response has begun.
+	continuesView bool
 
 	stream           *client.Reader // of whole chunks
 	streamGeneration cache.Generation
@@ -54,6 +56,7 @@ func (e *extentReader) loadChunk() {
 	e.chunk.Data = e.chunk.Data[:min(int64(len(e.chunk.Data)), e.end-start)]
 	e.unread = e.chunk.Data[e.offset-start:]
 	e.offset += int64(len(e.unread))
+	e.continuesView = true
 }
 
 func (e *extentReader) fetchChunk(chunkIndex int64) (chunk cache.Chunk, err error) {
@@ -65,8 +68,11 @@ func (e *extentReader) fetchChunk(chunkIndex int64) (chunk cache.Chunk, err erro
 		}
 		chunkCount := (e.end-1)/videoid.ChunkBytes - chunkIndex + 1
 		e.streamGeneration = e.store.cache.getGeneration()
-		e.stream, err = e.store.client.OpenRange(
-			e.ctx, e.extent.VideoID, chunkIndex*videoid.ChunkBytes, chunkCount*videoid.ChunkBytes)
+		openRange := e.store.client.OpenRange
+		if e.continuesView {
+			openRange = e.store.client.ContinueRange
+		}
+		e.stream, err = openRange(e.ctx, e.extent.VideoID, chunkIndex*videoid.ChunkBytes, chunkCount*videoid.ChunkBytes)
 		if err != nil {
 			return chunk, err
 		}

@@ -34,9 +34,10 @@ type Reader struct {
 	isCounted bool // in Store.downloads
 
 	// The part of the range that is not opened yet starts at offset within extents.
-	extents       []index.Extent
-	offset        int64
-	unopenedBytes int64
+	extents        []index.Extent
+	offset         int64
+	unopenedBytes  int64
+	hasTakenExtent bool
 
 	current extentReader
 	next    chan extentReader // nil unless the next extent is being opened
@@ -75,6 +76,8 @@ func (r *Reader) takeExtent() extentReader {
 	}
 	length := min(r.unopenedBytes, r.extents[0].SizeBytes-r.offset)
 	taken := extentReader{store: r.store, ctx: r.ctx, extent: r.extents[0], offset: r.offset, end: r.offset + length}
+	taken.continuesView = r.hasTakenExtent
+	r.hasTakenExtent = true
 	r.offset += length
 	r.unopenedBytes -= length
 	return taken
@@ -89,6 +92,9 @@ func (r *Reader) fillBuffer() error {
 		current.loadChunk()
 	default:
 		r.advanceExtent()
+	}
+	if err := r.current.err; err != nil && !errors.Is(err, io.EOF) && r.current.continuesView {
+		r.store.truncationLog.Do(func() { r.store.logger.Warn("a download ends short of its range", "error", err) })
 	}
 	if r.current.err == nil && r.current.end-r.current.offset <= readAheadBytes && r.next == nil && r.unopenedBytes > 0 {
 		r.next = make(chan extentReader, 1)

@@ -36,17 +36,18 @@ var ErrBusy = errors.New("too many transfers are in progress")
 
 // Store reads and writes extents in a cluster. It is safe for concurrent use.
 type Store struct {
-	client       *client.Client
-	extentBytes  int64
-	logger       *slog.Logger
-	uploads      *semaphore.Weighted
-	downloads    *semaphore.Weighted
-	buffers      buffer.Pool
-	spool        spool
-	spoolLog     rate.Sometimes
-	cache        chunkCache
-	cachedBytes  prometheus.Counter
-	fetchedBytes prometheus.Counter
+	client        *client.Client
+	extentBytes   int64
+	logger        *slog.Logger
+	uploads       *semaphore.Weighted
+	downloads     *semaphore.Weighted
+	buffers       buffer.Pool
+	spool         spool
+	spoolLog      rate.Sometimes
+	truncationLog rate.Sometimes
+	cache         chunkCache
+	cachedBytes   prometheus.Counter
+	fetchedBytes  prometheus.Counter
 }
 
 // Options configure a Store.
@@ -74,16 +75,17 @@ func NewStore(options Options) (*Store, error) {
 		Help: "Bytes of the chunks that reads took from the gateway's cache, or from nodes.",
 	}, []string{"source"})
 	s := &Store{
-		client:       options.Client,
-		extentBytes:  options.ExtentBytes,
-		logger:       cmp.Or(options.Logger, slog.Default()),
-		uploads:      semaphore.NewWeighted(maxUploadCount),
-		downloads:    semaphore.NewWeighted(maxDownloadCount),
-		spool:        spool{capacityBytes: options.SpoolBytes, createFile: createUnlinkedFile},
-		spoolLog:     rate.Sometimes{Interval: time.Minute},
-		cache:        videoCache,
-		cachedBytes:  readBytes.WithLabelValues("cache"),
-		fetchedBytes: readBytes.WithLabelValues("node"),
+		client:        options.Client,
+		extentBytes:   options.ExtentBytes,
+		logger:        cmp.Or(options.Logger, slog.Default()),
+		uploads:       semaphore.NewWeighted(maxUploadCount),
+		downloads:     semaphore.NewWeighted(maxDownloadCount),
+		spool:         spool{capacityBytes: options.SpoolBytes, createFile: createUnlinkedFile},
+		spoolLog:      rate.Sometimes{Interval: time.Minute},
+		truncationLog: rate.Sometimes{First: 10, Interval: time.Second},
+		cache:         videoCache,
+		cachedBytes:   readBytes.WithLabelValues("cache"),
+		fetchedBytes:  readBytes.WithLabelValues("node"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_s3_video_cache_bytes",

@@ -101,6 +101,8 @@ func applyField(name, value []byte, request *ReadRequest) bool {
 		return setOnce(&request.TraceParent, value)
 	case isFieldName(name, "empty-refusal"):
 		request.NeedsEmptyRefusal = true
+	case isFieldName(name, "continues-view"):
+		request.ContinuesView = true
 	}
 	return !isFieldName(name, "content-length") && !isFieldName(name, "transfer-encoding") && !isFieldName(name, "expect")
 }

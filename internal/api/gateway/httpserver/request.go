@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // RegionsSuffix may follow Options.HealthPath, and sets ReadRequest.ChecksRegions.
@@ -27,6 +29,8 @@ type ReadRequest struct {
 	ReceivedAt    time.Time
 	// NeedsEmptyRefusal is set by the field Empty-Refusal. nginx closes its connection to discard a body.
 	NeedsEmptyRefusal bool
+	// ContinuesView is set by httputil.ContinuesViewField.
+	ContinuesView bool
 	// QueueTime is how long the request waited for its event loop before ReceivedAt.
 	QueueTime time.Duration
 	// IsAdmitted lets ServeReadOnLoop tell ServeRead that it has charged the request.
@@ -65,5 +69,6 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 		TraceParent:   getField("Traceparent"),
 
 		NeedsEmptyRefusal: request.Header["Empty-Refusal"] != nil,
+		ContinuesView:     request.Header[httputil.ContinuesViewField] != nil,
 	}, true
 }
