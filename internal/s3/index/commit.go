@@ -130,6 +130,10 @@ func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending
 				return headState{}, err
 			}
 		}
+		submissions, err := limitSubmissions(ctx, q, submissions, w.validation.Load().findBucketID)
+		if err != nil {
+			return headState{}, err
+		}
 		stored, err := loadSnapshot(ctx, q, submissions)
 		if err != nil {
 			return headState{}, err

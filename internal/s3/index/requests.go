@@ -63,7 +63,7 @@ type CopySource struct {
 }
 
 // DeleteObjects deletes each key whose condition holds. Result.GetKeyError has each outcome.
-// Deleting an absent key without a condition succeeds.
+// Deleting an absent key without a condition succeeds. The keys of large objects may take several batches.
 type DeleteObjects struct {
 	Bucket  string
 	Objects []Deletion

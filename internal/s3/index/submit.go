@@ -25,6 +25,13 @@ func (x *Index) Submit(ctx context.Context, request Request) (Result, error) {
 	if err := validateRequest(request); err != nil {
 		return Result{}, err
 	}
+	if request.DeleteObjects != nil {
+		return x.submitDeletions(ctx, request)
+	}
+	return x.submitOnce(ctx, request)
+}
+
+func (x *Index) submitOnce(ctx context.Context, request Request) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	if err := x.CheckHealth(ctx); err != nil {

@@ -92,7 +92,7 @@ var (
 	deleteBucket    = newChange("", "")
 	changePolicy    = newChange("policy", checksumParameters)
 	changeCORS      = newChange("cors", checksumParameters).withSchema(corsSchema)
-	accessLifecycle = newChange("lifecycle", checksumParameters)
+	accessLifecycle = newChange("lifecycle withUpdatedAt", checksumParameters) // minio-go asks for an optional header.
 )
 
 var (

@@ -40,6 +40,12 @@ func TestRepeatedHeaderLosesNoValue(t *testing.T) {
 	f.expectReply(f.sendRequest(http.MethodGet, "/videos/clip", "", `If-Match: "other"`, "If-Match: "+actual.header.Get("ETag")), http.StatusOK, "")
 }
 
+func TestLifecycleIsReadWithTheParameterOfMinio(t *testing.T) {
+	f := startFixture(t)
+	f.expectReply(f.sendDocument(http.MethodPut, "/videos?lifecycle", string(formatLifecycle("<Filter/>"+expirationElement))), http.StatusOK, "")
+	f.expectReply(f.sendDocument(http.MethodGet, "/videos?lifecycle&withUpdatedAt=true", ""), http.StatusOK, expirationElement)
+}
+
 func TestMalformedWriteKeepsTheObject(t *testing.T) {
 	f := startFixture(t)
 	f.allowAnonymousAccess()

@@ -1,0 +1,102 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+const (
+	// maxLoadedBytes bounds the stored objects and parts that one batch reads, and so the extents that it releases.
+	// The work for them must fit between two statements of a transaction, which every later writer would repeat.
+	maxLoadedBytes = 4 << 20
+	// maxUnmeasuredCount is the number of objects and uploads that a batch may read whatever their size.
+	maxUnmeasuredCount = 4
+)
+
+// limitSubmissions returns the prefix of submissions whose stored rows reach maxLoadedBytes. If that ends within a
+// DeleteObjects, it removes the request's later keys, which submitDeletions then submits again.
+func limitSubmissions(
+	ctx context.Context, q sqldb.Querier, submissions []submission, findBucketID func(name string) int64,
+) ([]submission, error) {
+	readSets := make([]readSet, len(submissions))
+	var objectKeys []any
+	uploadCount := 0
+	for submissionIndex, submitted := range submissions {
+		reads := &readSets[submissionIndex]
+		reads.addRequest(submitted.Request, findBucketID)
+		reads.rowKeys = slices.DeleteFunc(reads.rowKeys, func(rowKey string) bool { return getKind(rowKey) != kindObject })
+		for _, rowKey := range reads.rowKeys {
+			objectKeys = append(objectKeys, []byte(rowKey))
+		}
+		uploadCount += len(reads.partPrefixes)
+	}
+	if len(objectKeys)+uploadCount <= maxUnmeasuredCount {
+		return submissions, nil
+	}
+	sizesByKey, err := measureObjects(ctx, q, objectKeys)
+	if err != nil {
+		return nil, err
+	}
+	var totalBytes int64
+	for submissionIndex, reads := range readSets {
+		deletion := submissions[submissionIndex].Request.DeleteObjects
+		for keyIndex, rowKey := range reads.rowKeys {
+			if totalBytes >= maxLoadedBytes && deletion != nil {
+				deletion.Objects = deletion.Objects[:keyIndex]
+				break
+			}
+			totalBytes += sizesByKey[rowKey]
+			delete(sizesByKey, rowKey)
+		}
+		for _, prefix := range reads.partPrefixes {
+			sizeBytes, err := measureParts(ctx, q, getPrefixRange(prefix))
+			if err != nil {
+				return nil, err
+			}
+			totalBytes += sizeBytes
+		}
+		if totalBytes >= maxLoadedBytes {
+			return submissions[:submissionIndex+1], nil
+		}
+	}
+	return submissions, nil
+}
+
+// measureObjects reads no content, because both engines store the length of a value apart from its bytes.
+func measureObjects(ctx context.Context, q sqldb.Querier, rowKeys []any) (sizesByKey map[string]int64, err error) {
+	sizesByKey = map[string]int64{}
+	const statement = "SELECT row_key, coalesce(length(content), 0) FROM s3_rows WHERE row_key %s"
+	err = sqldb.QueryKeys(ctx, q, statement, rowKeys, func(scan sqldb.ScanFunc) error {
+		var rowKey []byte
+		var sizeBytes int64
+		err := scan(&rowKey, &sizeBytes)
+		sizesByKey[string(rowKey)] = sizeBytes
+		return err
+	})
+	return sizesByKey, err
+}
+
+func measureParts(ctx context.Context, q sqldb.Querier, keys keyRange) (sizeBytes int64, err error) {
+	const statement = "SELECT coalesce(sum(length(summary)), 0) FROM s3_rows WHERE row_key >= ? AND row_key < ?"
+	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.start), []byte(keys.end)}, &sizeBytes)
+	return sizeBytes, err
+}
+
+// submitDeletions submits a DeleteObjects until the writer has evaluated each of its keys.
+func (x *Index) submitDeletions(ctx context.Context, request Request) (Result, error) {
+	all := *request.DeleteObjects
+	result, err := x.submitOnce(ctx, request)
+	for err == nil && len(result.KeyRefusals) < len(all.Objects) {
+		request.DeleteObjects = &DeleteObjects{Bucket: all.Bucket, Objects: all.Objects[len(result.KeyRefusals):]}
+		refusals := result.KeyRefusals
+		result, err = x.submitOnce(ctx, request)
+		if refusal, isRefusal := errors.AsType[Refusal](err); isRefusal { // It does not apply to the earlier keys.
+			result.KeyRefusals, err = slices.Repeat([]Refusal{refusal}, len(request.DeleteObjects.Objects)), nil
+		}
+		result.KeyRefusals = append(refusals, result.KeyRefusals...)
+	}
+	return result, err
+}
