@@ -9,6 +9,11 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+// GetManifest returns the video's verified manifest.
+func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
+	return reader.loadManifest(ctx, id, false)
+}
+
 // GetManifestForStartedView is GetManifest for a client that already has a part of its view, so no overload refuses it.
 func (reader *Reader) GetManifestForStartedView(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
 	return reader.loadManifest(ctx, id, true)

@@ -178,30 +178,6 @@ func (reader *Reader) CheckRecords(ctx context.Context, id videoid.ID) error {
 	return err
 }
 
-// GetManifest returns the video's verified manifest.
-func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
-	if id.GetManifestBytes() == 0 {
-		return nil, reader.CheckVideo(ctx, id)
-	}
-	if err := reader.CheckServable(id); err != nil {
-		return nil, err
-	}
-	stream := reader.newStream(id, cache.ManifestIndex, false)
-	stream.priority = wire.PriorityNew
-	span, isCached := flight.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id})
-	if !isCached {
-		var err error
-		span, err = stream.fetchUncached(ctx, wire.ChunkRange{ID: id})
-		if err != nil {
-			return nil, err
-		}
-	}
-	if err := stream.awaitEvidence(ctx, span.Generation); err != nil {
-		return nil, err
-	}
-	return span.Manifest, nil
-}
-
 // FetchSharedRange reads a range as a stream in progress does, so that a promotion shares its readers' rebuild.
 // It needs no lookup, because the new replica is served under its holder's tombstones. The caller releases the span.
 func (reader *Reader) FetchSharedRange(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
