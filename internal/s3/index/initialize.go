@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
+
+const withdrawalTimeout = 10 * time.Second
 
 // Initialize creates an empty index. It returns ErrInitialized if the database has one, and otherwise
 // ErrJournalExists if the store has a journal, because a cluster has only one index.
@@ -37,10 +41,17 @@ func Initialize(ctx context.Context, options Options) error {
 // withdrawIfNotAlone removes the new index if a concurrent Initialize has started another journal. Each
 // looks only after it has started its own, so at most one remains.
 func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
-	inventory, err := w.readInventory(ctx, nil)
 	isOther := func(video journal.Video) bool { return video.IndexID != w.state.IndexID }
-	if err != nil || inventory.foreignCount == 0 && !slices.ContainsFunc(inventory.videos, isOther) {
-		return err
+	hasPriority := func(video journal.Video) bool { return video.IndexID < w.state.IndexID }
+	for deadline := time.Now().Add(withdrawalTimeout); ; {
+		inventory, err := w.readInventory(ctx, nil)
+		if err != nil || inventory.foreignCount == 0 && !slices.ContainsFunc(inventory.videos, isOther) {
+			return err
+		}
+		// The index with the lowest ID waits for the others to withdraw, which they do if they have seen it.
+		if inventory.foreignCount > 0 || slices.ContainsFunc(inventory.videos, hasPriority) || time.Now().After(deadline) || !wait.Sleep(ctx, time.Second) {
+			break
+		}
 	}
 	ownIDs := slices.Concat(w.state.listMarkerIDs(), slices.Concat(w.state.TiebreakerIDs...), []string{w.uploads.segment.ID})
 	_, deletionErr := w.deleteVideos(ctx, ownIDs)
