@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 		{"0.2.0", "84f4a814637d8f0310c73e23f9200ed244578d28", false},
 		{"0.3.0", "332be2e200abcbc390c2c166a8cac284b928ccde", false},
 		{"0.4.0", "c277c344c10bc6453bec8b94e9dd5d8832343337", false},
+		{"0.5.0", "f3841fc27fcc96d38d746f78d22cd2199511819d", false},
 	} {
 		t.Run(release.name, func(t *testing.T) {
 			t.Parallel()
@@ -48,7 +50,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			cluster.WaitUntilHealthy()
 
 			releaseExecutable := cluster.Executable
-			if release.name == "0.4.0" { // It is also the target of a rollback.
+			if release.name >= "0.4.0" { // It is also the target of a rollback.
 				for _, executable := range []string{"", releaseExecutable} {
 					cluster.Stop(cluster.GetProcesses()...)
 					cluster.Executable = executable
@@ -111,7 +113,7 @@ func checkAddedNode(t *testing.T, cluster *testcluster.Cluster, releaseExecutabl
 	cluster.Run("init", "topology.toml", "--add")
 	cluster.Executable = releaseExecutable
 	_, err := cluster.TryRun(append(added.GetArguments(), "--initialize", "--format-only")...)
-	if err == nil || !strings.Contains(err.Error(), "format version") {
+	if err == nil || !regexp.MustCompile(`format version|exceeds newestFormatVersion`).MatchString(err.Error()) {
 		t.Errorf("err=%v, expected the old release to reject the added node's map", err)
 	}
 	cluster.Executable = ""

@@ -26,21 +26,27 @@ func TestS3IndexIsRebuiltFromAnExport(t *testing.T) {
 	source.runCommand("export", exportDirectory)
 	source.runDev("down")
 
-	authorityDirectory := filepath.Join(source.directory, "deployment", "authority")
-	target := cluster{T: t, directory: t.TempDir(), upArguments: []string{"--authority", authorityDirectory, "--region-rtt", "10ms"}}
-	target.createProcesses(4, 3)
-	target.runCommand("import", exportDirectory)
-	keyPath := filepath.Join("deployment", "s3", "names.key")
-	target.requireSuccess(os.MkdirAll(filepath.Dir(filepath.Join(target.directory, keyPath)), 0o700))
-	target.requireSuccess(os.Link(filepath.Join(source.directory, keyPath), filepath.Join(target.directory, keyPath)))
-	// This writes the gateway's configuration.
-	_, err := target.tryCommand("dev", "up", "--s3", "--detach")
-	target.expect(strings.Contains(fmt.Sprint(err), index.ErrJournalExists.Error()), "error=%v", err)
-	target.runS3Command("rebuild", "--until", until)
-	target.runDev("up", "--detach")
+	target := source.restoreS3Export(exportDirectory, until)
 	target.requireRevisions(map[string]int{"kept": 1})
 	target.waitUntil(func() error { return putRevision(t.Context(), target.newS3Client(0), "new", 1) })
 	target.runS3Command("collection", "resume")
 	report := target.runFsck("--delete-orphans")
 	target.expect(report.ObjectCount == 2 && len(target.listExtentIDs()) == 2, "report=%+v", report)
+}
+
+// restoreS3Export returns a new cluster with the videos of an export of c, and a gateway with its names at the time until.
+func (c cluster) restoreS3Export(exportDirectory, until string) cluster {
+	authorityDirectory := filepath.Join(c.directory, "deployment", "authority")
+	target := cluster{T: c.T, directory: c.TempDir(), upArguments: []string{"--authority", authorityDirectory, "--region-rtt", "10ms"}}
+	target.createProcesses(4, 3)
+	target.runCommand("import", exportDirectory)
+	keyPath := filepath.Join("deployment", "s3", "names.key")
+	target.requireSuccess(os.MkdirAll(filepath.Dir(filepath.Join(target.directory, keyPath)), 0o700))
+	target.requireSuccess(os.Link(filepath.Join(c.directory, keyPath), filepath.Join(target.directory, keyPath)))
+	// This writes the gateway's configuration.
+	_, err := target.tryCommand("dev", "up", "--s3", "--detach")
+	target.expect(strings.Contains(fmt.Sprint(err), index.ErrJournalExists.Error()), "error=%v", err)
+	target.runS3Command("rebuild", "--until", until)
+	target.runDev("up", "--detach")
+	return target
 }

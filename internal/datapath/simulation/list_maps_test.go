@@ -13,7 +13,7 @@ func TestIsolatedNodeDoesNotEndListing(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		gateway := cluster.getSpareNode(2)
 		cluster.failSteps(func(current step) bool {
-			return current.method == methodFetchMap && current.process.node.region == gateway.region
+			return current.method == methodFetchMap && current.process.region == gateway.region
 		})
 		heal := cluster.isolateRegion(gateway.region)
 		cluster.addGroup()

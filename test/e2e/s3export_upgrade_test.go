@@ -1,0 +1,70 @@
+//go:build external
+
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/archive"
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// TestS3ExportOfPreviousReleaseIsRestoredAndUpdated also shows that a gateway of that release still deletes its
+// videos on upgraded nodes. It needs the repository's history.
+func TestS3ExportOfPreviousReleaseIsRestoredAndUpdated(t *testing.T) {
+	t.Parallel()
+	if output, err := buildS3Executable(); err != nil {
+		t.Fatalf("build coralreel-s3: %v\n%s", err, output)
+	}
+	current := cluster{T: t, directory: t.TempDir()}
+	previous := cluster{
+		T: t, directory: current.directory, executable: testcluster.BuildCommit(t, previousReleaseCommit, "./cmd/coralreel-s3"),
+		upArguments: []string{"--s3", "--region-rtt", "10ms", "--s3-set", "collection_delay=1s"},
+	}.createProcesses(4, 3)
+	gateway := previous.newS3Client(0)
+	previous.createBucket(gateway, indexTestBucket)
+	for _, key := range []string{"kept", "replaced"} {
+		previous.waitUntil(func() error { return putRevision(t.Context(), gateway, key, 1) })
+	}
+	extentIDs := previous.listExtentIDs()
+	startTime, exportDirectory := time.Now().Format(time.RFC3339Nano), t.TempDir()
+	previous.waitUntil(func() error {
+		_, err := previous.tryCommand("export", exportDirectory)
+		return err
+	})
+	previousExportDirectory := t.TempDir()
+	current.requireSuccess(os.CopyFS(previousExportDirectory, os.DirFS(exportDirectory)))
+
+	var nodeNames []string
+	for _, node := range current.getState().Nodes {
+		nodeNames = append(nodeNames, node.Name)
+	}
+	current.runDev("restart", nodeNames...)
+	current.waitUntil(func() error { return putRevision(t.Context(), gateway, "replaced", 2) })
+	var summary archive.Summary
+	// Without a pause, an export fails if the collection overtakes it.
+	current.waitUntil(func() error {
+		output, err := current.tryCommand("export", exportDirectory, "--json")
+		if err != nil {
+			return err
+		}
+		deleted, err := os.ReadDir(filepath.Join(exportDirectory, "deleted"))
+		if !slices.ContainsFunc(deleted, func(entry os.DirEntry) bool { return slices.Contains(extentIDs, entry.Name()) }) {
+			return errors.Join(errors.New("the gateway has collected no exported extent"), err)
+		}
+		return json.Unmarshal([]byte(output), &summary)
+	})
+	current.runDev("down")
+
+	restored := current.restoreS3Export(previousExportDirectory, startTime)
+	restored.requireRevisions(map[string]int{"kept": 1, "replaced": 1})
+	restored.runDev("down")
+	restored = current.restoreS3Export(exportDirectory, summary.S3Time.Format(time.RFC3339Nano))
+	restored.requireRevisions(map[string]int{"kept": 1, "replaced": 2})
+}
