@@ -36,6 +36,7 @@ and send the process SIGHUP. Every process must have reloaded before the next st
   names:   issue-token, revoke-token
   CA:      add-ca, switch-ca, retire-ca
 
+Commands that change the same output directory wait for each other.
 The cluster key never changes, because every video ID depends on it.`
 	command.Example = "  coralreel secrets renew\n  coralreel secrets add-tokens --output deployment"
 	var flags secretsFlags

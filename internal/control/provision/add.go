@@ -12,7 +12,6 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
 // AddNodes writes the directory of every node of topology that has none in
@@ -28,6 +27,7 @@ func AddNodes(
 	if err != nil {
 		return nil, nil, err
 	}
+	defer authority.Close()
 	var newNodes, existingNodes []placement.NodeSpec
 	var newProcesses []processPlan
 	for _, node := range clusterPlan.cluster.Nodes {
@@ -52,33 +52,34 @@ func AddNodes(
 	if len(contacts) == 0 { // The operator has kept only the authority.
 		contacts = newNodes
 	}
-	clusterMap, err := registerNodes(ctx, authority, clusterPlan, contacts, newNodes)
+	clusterMap, err := registerNodes(ctx, authority.Authority, clusterPlan, contacts, newNodes)
 	if err != nil {
 		return nil, nil, err
 	}
 	if err := checkSchemes(clusterMap, newNodes); err != nil {
 		return nil, nil, err
 	}
-	if err := writeProcesses(authority, newProcesses, clusterMap.Encode(), outputDirectory); err != nil {
+	if err := writeProcesses(authority.Authority, newProcesses, clusterMap.Encode(), outputDirectory); err != nil {
 		return nil, nil, err
 	}
 	warnings = append(clusterPlan.listUnappliedNodeChanges(clusterMap), clusterPlan.listUnappliedSettings(outputDirectory)...)
 	return listIssued(newProcesses, outputDirectory), warnings, clusterPlan.writeRegionManifests(outputDirectory)
 }
 
-// openDeployment returns the plan of topology for the existing cluster of outputDirectory, and that cluster's authority.
-func openDeployment(topology Topology, outputDirectory string) (*plan, *secrets.Authority, error) {
+// openDeployment returns the plan of topology for the existing cluster of outputDirectory, and that cluster's authority,
+// which the caller closes.
+func openDeployment(topology Topology, outputDirectory string) (*plan, lockedAuthority, error) {
 	topology.IsPlaintext = topology.IsPlaintext || isPlaintextDeployment(outputDirectory)
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
-		return nil, nil, fmt.Errorf("invalid topology: %w", err)
+		return nil, lockedAuthority{}, fmt.Errorf("invalid topology: %w", err)
 	}
 	if len(clusterPlan.cluster.Nodes) == 0 {
-		return nil, nil, errors.New("the topology has no node")
+		return nil, lockedAuthority{}, errors.New("the topology has no node")
 	}
-	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
+	authority, err := lockAuthority(outputDirectory)
 	if err != nil {
-		return nil, nil, fmt.Errorf("--add and --update need the output directory of the existing cluster: %w", err)
+		return nil, lockedAuthority{}, fmt.Errorf("--add and --update need the output directory of the existing cluster: %w", err)
 	}
 	return clusterPlan, authority, nil
 }

@@ -73,16 +73,17 @@ func EnableTLS(topology Topology, outputDirectory string) ([]IssuedProcess, erro
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
 	}
-	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
+	authority, err := lockAuthority(outputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("enabling TLS needs the output directory of the cluster: %w", err)
 	}
+	defer authority.Close()
 	processes := slices.DeleteFunc(clusterPlan.processes, func(process processPlan) bool { return len(process.listener.hosts) == 0 })
 	if len(processes) == 0 {
 		return nil, errors.New("the topology supplies a certificate for every listener: set the same paths in each node's " + ConfigFileName)
 	}
 	for _, process := range processes {
-		if err := enableListenerTLS(authority, process.listener, filepath.Join(outputDirectory, process.directory)); err != nil {
+		if err := enableListenerTLS(authority.Authority, process.listener, filepath.Join(outputDirectory, process.directory)); err != nil {
 			return nil, fmt.Errorf("enable TLS (safe to repeat): node=%s: %w", process.name, err)
 		}
 	}

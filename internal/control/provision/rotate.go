@@ -16,16 +16,17 @@ import (
 // RotateSecrets applies step to the authority of outputDirectory, and then reissues the credentials
 // in the directory of every process. A nil step only reissues them. It returns the credentials directories.
 func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) ([]IssuedProcess, error) {
-	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
+	authority, err := lockAuthority(outputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("rotating secrets needs the output directory of the cluster: %w", err)
 	}
+	defer authority.Close()
 	issued, err := listCredentialsDirectories(outputDirectory)
 	if err != nil {
 		return nil, err
 	}
 	if step != nil {
-		if err := step(authority); err != nil {
+		if err := step(authority.Authority); err != nil {
 			return nil, err
 		}
 	}

@@ -5,7 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
@@ -35,5 +38,33 @@ func TestRotationFollowsSymbolicLinks(t *testing.T) {
 	testsupport.RequireSuccess(t, os.RemoveAll(target))
 	if _, err := RotateSecrets(outputDirectory, nil); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a dangling link gave err=%v", err)
+	}
+}
+
+func TestConcurrentRotationsLoseNoToken(t *testing.T) {
+	topology, err := parseTopology(t, ExampleTopology)
+	testsupport.RequireSuccess(t, err)
+	outputDirectory := t.TempDir()
+	_, err = CreateCluster(topology, outputDirectory, "")
+	testsupport.RequireSuccess(t, err)
+	tokens := make([]string, 8)
+	var commands errgroup.Group
+	for index := range tokens {
+		commands.Go(func() error {
+			_, err := RotateSecrets(outputDirectory, func(authority *secrets.Authority) (err error) {
+				tokens[index], err = authority.IssueToken("upload", strconv.Itoa(index))
+				return err
+			})
+			return err
+		})
+	}
+	testsupport.RequireSuccess(t, commands.Wait())
+	nodeDirectory := GetNodeDirectory(outputDirectory, topology.Regions[0].Nodes[0].Host)
+	credentials, err := secrets.LoadCredentials(filepath.Join(nodeDirectory, credentialsDirectoryName))
+	testsupport.RequireSuccess(t, err)
+	for index, token := range tokens {
+		if !credentials.IsUploadToken(token) {
+			t.Errorf("the token with index=%d is lost", index)
+		}
 	}
 }

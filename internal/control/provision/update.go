@@ -27,7 +27,8 @@ func UpdateDirectories(ctx context.Context, topology Topology, outputDirectory s
 	if err != nil {
 		return nil, nil, err
 	}
-	clusterMap, err := registerNodes(ctx, authority, clusterPlan, clusterPlan.cluster.Nodes, nil)
+	defer authority.Close()
+	clusterMap, err := registerNodes(ctx, authority.Authority, clusterPlan, clusterPlan.cluster.Nodes, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,7 +43,7 @@ func UpdateDirectories(ctx context.Context, topology Topology, outputDirectory s
 	if err := checkSchemes(clusterMap, clusterPlan.cluster.Nodes); err != nil {
 		return nil, nil, err
 	}
-	updater := directoryUpdater{authority: authority, clusterMap: clusterMap, encodedMap: clusterMap.Encode(), outputDirectory: outputDirectory}
+	updater := directoryUpdater{authority: authority.Authority, clusterMap: clusterMap, encodedMap: clusterMap.Encode(), outputDirectory: outputDirectory}
 	changedProcesses, err := updater.updateProcesses(clusterPlan.processes)
 	if err != nil {
 		return nil, nil, fmt.Errorf("update the process directories (safe to repeat): %w", err)

@@ -26,12 +26,13 @@ func TestUpdateFollowsMovedNodeAndKeepsEditedSettings(t *testing.T) {
 	node.Process = Process{Name: node.Host, Host: "new.example.com", Port: 8000}
 	clusterPlan, authority, err := openDeployment(topology, outputDirectory)
 	testsupport.RequireSuccess(t, err)
+	defer authority.Close()
 	spec := clusterPlan.cluster.Nodes[0]
 	_, clusterMap := loadProcess(t, directory)
 	clusterMap, err = placement.RelocateNodes(clusterMap,
 		[]placement.Location{{Machine: spec.Machine, Endpoint: spec.Endpoint, URL: spec.URL, AdminURL: spec.AdminURL}})
 	testsupport.RequireSuccess(t, err)
-	updater := directoryUpdater{authority, clusterMap, clusterMap.Encode(), outputDirectory}
+	updater := directoryUpdater{authority.Authority, clusterMap, clusterMap.Encode(), outputDirectory}
 	for _, expectedCount := range []int{1, 0} {
 		if changedProcesses, err := updater.updateProcesses(clusterPlan.processes); err != nil || len(changedProcesses) != expectedCount {
 			t.Fatalf("changedCount=%d expectedCount=%d err=%v", len(changedProcesses), expectedCount, err)

@@ -114,7 +114,7 @@ func (authority *Authority) WriteGatewaySecrets(directory string) error {
 	if tokens[GatewayTokensFile] == nil {
 		return fmt.Errorf("directory=%q has no %s: run 'coralreel secrets add-tokens'", authority.directory, GatewayTokensFile)
 	}
-	return writeFiles(directory, authority.shared.encodeTokenFiles(tokens)...)
+	return writeFiles(directory, authority.shared.encodeTokenFiles(tokens, nil)...)
 }
 
 // IssueCredentials writes the credentials directory of a process, with a new key and certificate.

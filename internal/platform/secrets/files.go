@@ -98,10 +98,8 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 	return shared, nil
 }
 
-// encodeFiles omits the operator's comments, which may hold former tokens.
 func (shared sharedSecrets) encodeFiles() []file {
-	shared.comments = nil
-	return append(shared.encodeTokenFiles(shared.tokens),
+	return append(shared.encodeTokenFiles(shared.tokens, nil),
 		file{caCertificateFile, shared.caCertificatePEM},
 		file{clusterKeyFile, []byte(hex.EncodeToString(shared.clusterKey) + "\n")})
 }

@@ -71,7 +71,7 @@ func RotateKeys(keys []string) []string {
 
 // replaceTokens replaces the files that are the keys of tokens.
 func (authority *Authority) replaceTokens(tokens map[string][]string) error {
-	if err := writeFiles(authority.directory, authority.shared.encodeTokenFiles(tokens)...); err != nil {
+	if err := writeFiles(authority.directory, authority.shared.encodeTokenFiles(tokens, authority.shared.comments)...); err != nil {
 		return fmt.Errorf("replace tokens: %w", err)
 	}
 	maps.Copy(authority.shared.tokens, tokens)

@@ -114,9 +114,10 @@ func (parsed tokenFile) formatText() string {
 	return text.String()
 }
 
-func (shared sharedSecrets) encodeTokenFiles(tokens map[string][]string) (files []file) {
+// encodeTokenFiles gets comments only for the authority, because they may hold former tokens.
+func (shared sharedSecrets) encodeTokenFiles(tokens map[string][]string, comments map[string]map[string]string) (files []file) {
 	for _, name := range slices.Sorted(maps.Keys(tokens)) {
-		contents := tokenFile{tokens: tokens[name], names: shared.tokenNames, comments: shared.comments[name]}.formatText()
+		contents := tokenFile{tokens: tokens[name], names: shared.tokenNames, comments: comments[name]}.formatText()
 		files = append(files, file{name, []byte(contents)})
 	}
 	return files
