@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -41,30 +42,35 @@ func NewImporter(endpoints []string, token string) *Importer {
 // Import makes content durable under id. isNew is false if the cluster had the video before the
 // last attempt, which then sent no bytes. If every attempt fails, the error is client.ErrUnavailable.
 //
-// It demotes a new video before it returns. Otherwise a library would need six times its size, most of
+// It demotes the video before it returns. Otherwise a library would need six times its size, most of
 // it on the fast disks, until the policy caught up.
 func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.ReaderAt) (isNew bool, err error) {
-	attemptCount := 0
-	err = importer.callWithFailover(ctx, func(node *Client) error {
-		attemptCount++
-		return node.putVideo(ctx, id, content)
-	})
-	statusError, isAnswered := errors.AsType[*client.StatusError](err)
-	switch isStored := isAnswered && statusError.StatusCode == http.StatusConflict; {
-	case isStored && attemptCount == 1:
-		return false, nil
-	case isStored: // A failed attempt may have stored it, so it needs its demotion.
-	case err != nil:
+	err = importer.callWithFailover(ctx, func(node *Client) error { return node.putVideo(ctx, id, content) })
+	isNew = err == nil
+	if statusError, isAnswered := errors.AsType[*client.StatusError](err); !isNew && (!isAnswered || statusError.StatusCode != http.StatusConflict) {
 		return false, err
 	}
 	// The video is durable whatever the outcome. If demotion is unsafe at present, the policy does it later.
 	_ = importer.callWithFailover(ctx, func(node *Client) error {
-		if err := node.Release(ctx, id); !errors.Is(err, client.ErrUnavailable) {
+		if err := node.releaseImported(ctx, id, isNew); !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
 		return nil
 	})
-	return err == nil, nil
+	return isNew, nil
+}
+
+// releaseImported demotes a video that this or an earlier attempt has stored. It spares one that viewers have promoted.
+func (c *Client) releaseImported(ctx context.Context, id videoid.ID, isNew bool) error {
+	if !isNew {
+		var placement status.Placement
+		err := c.callJSON(ctx, requestTimeout, http.MethodGet, "/v1/videos/"+id.String()+"/placement", nil, &placement)
+		if err != nil || placement.Tier != status.TierHot {
+			return err
+		}
+	}
+	// After half a demotion, the video would look promoted to the next run.
+	return c.Release(context.WithoutCancel(ctx), id)
 }
 
 // ImportTombstone makes the deletion of id durable, whether or not the cluster has the video.
@@ -125,8 +131,8 @@ func (c *Client) putVideo(ctx context.Context, id videoid.ID, content io.ReaderA
 		Method: http.MethodPut, Path: "/v1/videos/" + id.String(), Header: http.Header{"Expect": {"100-continue"}},
 		Body: io.NewSectionReader(content, 0, id.GetSizeBytes()), Timeout: maxTransferDuration,
 	}, nil, &ImportResponse{})
-	if status, isAnswered := errors.AsType[*httputil.StatusError](err); isAnswered && status.StatusCode == http.StatusConflict {
-		if err := httputil.CheckVerification(status.Header); err != nil {
+	if answer, isAnswered := errors.AsType[*httputil.StatusError](err); isAnswered && answer.StatusCode == http.StatusConflict {
+		if err := httputil.CheckVerification(answer.Header); err != nil {
 			return fmt.Errorf("endpoint=%s: %w", c.endpoint, err) // It is no status, so callWithFailover tries another node.
 		}
 	}

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
+	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -30,28 +32,25 @@ func TestImportRetriesConflictWithoutDeviceVerification(t *testing.T) {
 	}
 }
 
-// The first attempt stores the video, but its response is lost.
-func TestImportDemotesVideoThatFailedAttemptStored(t *testing.T) {
-	var putCount, demotionCount atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.Method == http.MethodPost:
-			demotionCount.Add(1)
-		case request.Method == http.MethodPut && putCount.Add(1) == 1:
-			writer.WriteHeader(http.StatusBadGateway)
-		case request.Method == http.MethodPut:
-			writer.Header().Set(httputil.VerificationField, httputil.DeviceVerification)
-			writer.WriteHeader(http.StatusConflict)
-		}
-		_, _ = writer.Write([]byte("{}"))
-	}))
-	defer server.Close()
-	id, content := videotest.GenerateVideo(1, 0, 1000)
-	importer := NewImporter([]string{server.URL}, "admin")
-	// The second import finds the video at once, and must not demote one that viewers may have made hot.
-	for range 2 {
-		if _, err := importer.Import(t.Context(), id, bytes.NewReader(content)); err != nil || demotionCount.Load() != 1 {
-			t.Errorf("err=%v demotionCount=%d expectedDemotionCount=1", err, demotionCount.Load())
+// An earlier attempt, or an interrupted run, has stored the video.
+func TestImportDemotesStoredVideoUnlessItIsPromoted(t *testing.T) {
+	for tier, expectedCount := range map[string]int32{status.TierHot: 1, status.TierPromoted: 0, status.TierCold: 0} {
+		var demotionCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch request.Method {
+			case http.MethodPost:
+				demotionCount.Add(1)
+			case http.MethodPut:
+				writer.Header().Set(httputil.VerificationField, httputil.DeviceVerification)
+				writer.WriteHeader(http.StatusConflict)
+			}
+			_, _ = fmt.Fprintf(writer, `{"tier": %q}`, tier)
+		}))
+		defer server.Close()
+		id, content := videotest.GenerateVideo(1, 0, 1000)
+		isNew, err := NewImporter([]string{server.URL}, "admin").Import(t.Context(), id, bytes.NewReader(content))
+		if isNew || err != nil || demotionCount.Load() != expectedCount {
+			t.Errorf("tier=%s isNew=%t err=%v demotionCount=%d expectedCount=%d", tier, isNew, err, demotionCount.Load(), expectedCount)
 		}
 	}
 }
