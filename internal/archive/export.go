@@ -134,28 +134,40 @@ func readEarlierManifest(directory string, part videoid.Part) (Manifest, error) 
 	return manifest, nil
 }
 
-// checkSource fails unless the source has the cluster key of the earlier export.
+// checkSource fails unless the source has the cluster key of the earlier export, and lists the tombstones of that key.
 func (exporter exporter) checkSource(ctx context.Context) error {
 	ids := sampleIDs(filepath.Join(exporter.Directory, videoDirectoryName))
 	if len(ids) == 0 {
 		ids = sampleIDs(filepath.Join(exporter.Directory, tombstoneDirectoryName))
 	}
-	err := checkClusterKey(ctx, ids, func(ctx context.Context, id videoid.ID) error {
-		err := exporter.checkReadable(ctx, id)
-		// Lost videos must not stop the others. But a 503 proves nothing: a proxy or a node at its connection limit sends it for any ID.
-		if errors.Is(err, client.ErrUnavailable) {
-			return exporter.source.ConfirmNotDeleted(ctx, id.String())
-		}
-		return err
-	})
-	if errors.Is(err, client.ErrNotFound) {
+	switch err := checkClusterKey(ctx, ids, exporter.checkIssued); {
+	case errors.Is(err, client.ErrNotFound):
 		return fmt.Errorf("export %q belongs to a cluster with another cluster key: check --endpoint, or use an empty directory",
 			exporter.Directory)
-	}
-	if err != nil {
+	case err != nil:
 		return fmt.Errorf("compare the cluster key with that of export %q: %w", exporter.Directory, err)
 	}
+	// A listing comes from the admin endpoints. A video of another key would fail its download, but a tombstone has none.
+	for id, err := range parseIDs(exporter.source.ListDeletedPart(ctx, exporter.Part)) {
+		if err == nil {
+			err = checkClusterKey(ctx, []videoid.ID{id}, exporter.checkIssued)
+		}
+		if errors.Is(err, client.ErrNotFound) {
+			return errors.New("--endpoint and --admin-endpoint belong to clusters with different cluster keys")
+		}
+		return err
+	}
 	return nil
+}
+
+// checkIssued fails with client.ErrNotFound for an ID of another cluster key.
+func (exporter exporter) checkIssued(ctx context.Context, id videoid.ID) error {
+	err := exporter.checkReadable(ctx, id)
+	// Lost videos must not stop the others. But a 503 proves nothing: a proxy or a node at its connection limit sends it for any ID.
+	if errors.Is(err, client.ErrUnavailable) {
+		return exporter.source.ConfirmNotDeleted(ctx, id.String())
+	}
+	return err
 }
 
 // prepareDirectory turns an empty directory, or an earlier export, into an export of formatVersion.

@@ -107,6 +107,27 @@ func TestExportOfAnotherClusterKeyChangesNothing(t *testing.T) {
 	h.checkImport(newEmptyCluster(), Summary{Copied: 10}, "")
 }
 
+// mismatchedCluster has the admin endpoints of another cluster key than its public ones, which answer for videos.
+type mismatchedCluster struct {
+	*mockCluster
+	videos map[videoid.ID][]byte
+}
+
+func (cluster mismatchedCluster) Stat(_ context.Context, text string) (client.Video, error) {
+	if id, _ := videoid.Parse(text); cluster.videos[id] == nil {
+		return client.Video{}, client.ErrNotFound
+	}
+	return client.Video{}, nil
+}
+
+func TestExportRefusesTombstonesOfAnotherClusterKey(t *testing.T) {
+	h, source, _ := createExport(t)
+	other := newEmptyCluster()
+	other.deleteVideos(other.addVideo(101, 1))
+	h.checkExport(mismatchedCluster{other, source.videos}, Summary{}, "different cluster keys")
+	h.checkImport(newEmptyCluster(), Summary{Copied: 10}, "")
+}
+
 func TestImportContinuesPastFilesOfAnotherClusterKey(t *testing.T) {
 	h, _, _ := createExport(t)
 	other := newEmptyCluster()
