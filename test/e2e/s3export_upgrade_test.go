@@ -32,12 +32,12 @@ func TestS3ExportOfPreviousReleaseIsRestoredAndUpdated(t *testing.T) {
 	for _, key := range []string{"kept", "replaced"} {
 		previous.waitUntil(func() error { return putRevision(t.Context(), gateway, key, 1) })
 	}
-	extentIDs := previous.listExtentIDs()
 	startTime, exportDirectory := time.Now().Format(time.RFC3339Nano), t.TempDir()
 	previous.waitUntil(func() error {
 		_, err := previous.tryCommand("export", exportDirectory)
 		return err
 	})
+	extentIDs := previous.listExtentIDs()
 	previousExportDirectory := t.TempDir()
 	current.requireSuccess(os.CopyFS(previousExportDirectory, os.DirFS(exportDirectory)))
 
