@@ -4,11 +4,14 @@ package deploy
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -108,6 +111,71 @@ func TestFormerProcessIsRefusedWhileItsReplacementIsStopped(t *testing.T) {
 	})
 	cluster.Start(moved)
 	testcluster.WaitUntil(t, "the new process serves", func() error { return cluster.CheckVideo(moved.URL, video) })
+}
+
+// startForwarder returns an address that leads to the present value of target, as a host name does.
+func startForwarder(t *testing.T, target *atomic.Pointer[string]) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcluster.Require(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	forwardBytes := func(source, destination net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go func() {
+		for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
+			back, err := net.Dial("tcp", *target.Load())
+			if err != nil {
+				_ = front.Close()
+				continue
+			}
+			go forwardBytes(front, back)
+			go forwardBytes(back, front)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// The former process keeps running, with all its connections, and the map does not change.
+func TestNodeThatWasReplacedUnderItsAddressStopsServing(t *testing.T) {
+	t.Parallel()
+	cluster, video := deployWithCachedVideo(t, testcluster.Options{})
+	former := cluster.Nodes[1]
+	var target atomic.Pointer[string]
+	target.Store(&former.RPCAddress)
+	change := fmt.Sprintf(`{"apply":true,"set_addresses":[{"name":%[1]q,"machine":%[1]q,"address":%q,"url":%q,"admin_url":%q}]}`,
+		former.Name, startForwarder(t, &target), former.URL, former.AdminURL)
+	testcluster.WaitUntil(t, "the running node has the forwarder's address", func() error {
+		_, err := cluster.TrySend(testcluster.Request{
+			Method: http.MethodPost, URL: former.AdminURL + "/v1/cluster/changes", Token: cluster.GetToken("admin"), Body: []byte(change),
+		}, http.StatusOK)
+		return err
+	})
+	cluster.Run("cluster", "show", "--output-map", filepath.Join(former.ConfigDirectory, "bootstrap.map"))
+	cluster.WaitUntilHealthy()
+
+	cluster.Nodes = slices.Delete(cluster.Nodes, 1, 2)
+	replacement := cluster.AppendNode(former.Name, former.Region)
+	replacement.ExtraArguments = []string{
+		"--set=storage.fast_directories=" + t.TempDir(), "--set=storage.capacity_directories=" + t.TempDir(),
+		"--set=network.listen_address=" + replacement.RPCAddress, "--set=http.listen_address=" + replacement.Address,
+		"--set=admin.listen_address=" + replacement.AdminAddress,
+	}
+	t.Cleanup(replacement.Kill)
+	replacement.Format("--replace")
+	target.Store(&replacement.RPCAddress)
+	cluster.Start(replacement)
+	waitUntilFenced(t, cluster, former, video, "another process runs at its new address")
+	testcluster.WaitUntil(t, "the replacement serves", func() error { return cluster.CheckVideo(replacement.URL, video) })
+
+	replacement.Kill()
+	target.Store(&former.RPCAddress)
+	testcluster.WaitUntil(t, "the former process exits once it has the address again", func() error {
+		if !strings.Contains(former.ReadLog(), "start it with --replace") {
+			return fmt.Errorf("node=%s has not logged its exit", former.Name)
+		}
+		return nil
+	})
 }
 
 // The former process is paused before the move, and may be the leader. Its replacement has a copy of its directory.

@@ -8,10 +8,10 @@ import (
 func TestOnlyLastingTimeoutsFenceAProcessThatHasNotMoved(t *testing.T) {
 	fence, startedAt := fenceState{checkedAddress: "old:1", locatedAddress: "old:1"}, time.Now()
 	for _, step := range []struct {
-		elapsedSeconds time.Duration
+		elapsedSeconds int
 		mayBeOverload  bool
 	}{{0, true}, {10, true}, {20, true}, {30, false}, {35, false}, {100, true}} {
-		if actual := fence.recordTimeout(startedAt.Add(step.elapsedSeconds * time.Second)); actual != step.mayBeOverload {
+		if actual := fence.recordTimeout(startedAt.Add(time.Duration(step.elapsedSeconds) * time.Second)); actual != step.mayBeOverload {
 			t.Errorf("step=%+v: actual=%t", step, actual)
 		}
 	}

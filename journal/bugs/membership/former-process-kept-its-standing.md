@@ -11,4 +11,4 @@ It also ended a drain early, hid its replacement's failure, served its cache, an
 
 **Cost.** The first call of a new process waits for one handshake in the other direction. A process that nobody can dial can no longer call. A cache hit has one more atomic load.
 
-**Tests.** `TestMovedCallerIsRefusedWithoutAReplacement`, `TestCallerThatWasReplacedUnderItsAddressIsRefused`, `TestSilentCallerIsVerifiedAgain`, `TestNodeThatWasPausedDuringItsMoveStopsServing`, `TestFormerProcessIsRefusedWhileItsReplacementIsStopped`.
+**Tests.** `TestMovedCallerIsRefusedWithoutAReplacement`, `TestCallerThatWasReplacedUnderItsAddressIsRefused`, `TestSilentCallerIsVerifiedAgain`, `TestNodeThatWasPausedDuringItsMoveStopsServing`, `TestFormerProcessIsRefusedWhileItsReplacementIsStopped`, `TestNodeThatWasReplacedUnderItsAddressStopsServing`.

@@ -1,17 +1,20 @@
 package etcdmember_test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestWritesResumeAfterSpaceAlarm(t *testing.T) {
@@ -112,4 +115,25 @@ func TestDialAcceptsOnlyTheCertificateOfAController(t *testing.T) {
 		}
 		stopMember()
 	}
+}
+
+// A replacement with a copy of the directory would have the same member ID and peer URL as this former process.
+func TestMemberThatIsNotAtItsPeerURLDoesNotVote(t *testing.T) {
+	cluster, bootstrap, options := provisionMember(t)
+	founders := bootstrap.Controllers[:2]
+	member, err := etcdmember.Bootstrap(options, "test", founders)
+	requireSuccess(t, err)
+	stopAtEnd(t, member)
+	formerOptions := buildOptions(t, cluster, founders[1].Name, bootstrap.Controllers)
+	formerOptions.ListenAddress = "127.0.0.1:0"
+	former, err := etcdmember.Bootstrap(formerOptions, "test", founders)
+	requireSuccess(t, err)
+	stopAtEnd(t, former)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var violation error
+	if _, err := member.ReadEpoch(ctx); err == nil {
+		violation = errors.New("the quorum counts a process that does not answer at its peer URL")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
