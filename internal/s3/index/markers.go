@@ -19,6 +19,10 @@ func ReplaceMarkers(ctx context.Context, options Options) (replacedCount int, er
 		return 0, err
 	}
 	defer s.database.Close()
+	return s.replaceMarkers(ctx)
+}
+
+func (s *storage) replaceMarkers(ctx context.Context) (replacedCount int, err error) {
 	start, err := readVerifiedHead(ctx, s.database, s.key)
 	if err != nil {
 		return 0, err

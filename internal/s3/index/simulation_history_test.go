@@ -74,6 +74,14 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 
 // checkDurability checks that the acknowledged uploads alone suffice to rebuild applied.
 func (s *simulation) checkDurability(applied position) {
+	replay, err := s.planDurableReplay()
+	if !slices.ContainsFunc(replay.Segments, func(video journal.Video) bool { return video.BatchID == applied.BatchID }) {
+		s.reportViolation("a rebuild would lose a visible batch: sequence=%d error=%v", applied.Sequence, err)
+	}
+}
+
+// planDurableReplay plans a rebuild from the videos whose uploads have succeeded.
+func (s *simulation) planDurableReplay() (journal.Replay, error) {
 	inventory, err := s.readInventory(context.Background(), nil)
 	requireSuccess(s.t, err)
 	videos := slices.DeleteFunc(inventory.videos, func(video journal.Video) bool {
@@ -82,15 +90,16 @@ func (s *simulation) checkDurability(applied position) {
 	})
 	ends, err := s.readBranchEnds(context.Background(), videos, time.Time{})
 	requireSuccess(s.t, err)
-	var replay journal.Replay
 	candidates, err := journal.SelectBranches(ends.branches, "")
-	if err == nil {
-		replay, err = journal.PlanReplay(videos, candidates[0].Header)
+	if err != nil {
+		return journal.Replay{}, err
 	}
-	if !slices.ContainsFunc(replay.Segments, func(video journal.Video) bool { return video.BatchID == applied.BatchID }) {
-		s.reportViolation("a rebuild would lose a visible batch: sequence=%d error=%v", applied.Sequence, err)
-	}
+	return journal.PlanReplay(videos, candidates[0].Header)
 }
+
+func (s *simulation) observeUpload([]byte) {}
+
+func (s *simulation) observeDeletion(string) { s.checkExtents() }
 
 func (s *simulation) checkExtents() {
 	s.mutex.Lock()
@@ -109,21 +118,21 @@ func (s *simulation) recordLoss() {
 	s.lossCount++
 }
 
-func (s *simulation) recordAcknowledgement(key string, sequence int64) {
+func (s *simulation) recordAcknowledgement(key string, result Result) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.acknowledgedSequences[key] = max(s.acknowledgedSequences[key], sequence)
+	s.acknowledgedSequences[key] = max(s.acknowledgedSequences[key], result.Version)
 	s.writeCount.Add(1)
 }
 
-// beginRead returns the check of the read's result, which is the version 0 for an absent key.
-func (s *simulation) beginRead(key string) func(version int64) {
+func (s *simulation) beginRead(key string) func(Summary) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	minSequence := s.acknowledgedSequences[key]
 	wasBehind := s.isBehind || time.Since(s.recoveredAt) < cacheValidity
 	lossCount := s.lossCount
-	return func(version int64) {
+	return func(result Summary) {
+		version := result.Version
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if (wasBehind || lossCount != s.lossCount) && !s.changesServer {

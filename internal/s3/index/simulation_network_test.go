@@ -1,17 +1,19 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -39,6 +41,10 @@ type simulatedLink struct {
 	formerPrimaryUse faultPeriod
 	// During isolation, the store accepts no write, confirms no video, and learns of no deletion.
 	isolation faultPeriod
+	// server, if set, is the one that the process reaches as its primary.
+	server atomic.Pointer[databaseServer]
+	// losesMarkers makes half of the markers unreadable for this process.
+	losesMarkers bool
 }
 
 // deriveRandom depends on the time rather than on the order of simultaneous calls.
@@ -51,12 +57,12 @@ func (l *simulatedLink) transmit(ctx context.Context, label string, cut *faultPe
 	random := l.deriveRandom(label)
 	hasFaults := l.hasFaults.Load()
 	maxDelay := 20 * time.Millisecond
-	if hasFaults && random.IntN(100) == 0 {
+	if hasFaults && random.IntN(100*l.messageFaultDivisor) == 0 {
 		maxDelay = 3 * time.Second
 	}
 	wait.Sleep(ctx, drawDuration(random, maxDelay))
 	time.Sleep(l.pause.getRemainder())
-	if cut.getRemainder() > 0 || hasFaults && random.IntN(150) == 0 {
+	if cut.getRemainder() > 0 || hasFaults && random.IntN(150*l.messageFaultDivisor) == 0 {
 		return errInjected
 	}
 	return ctx.Err()
@@ -74,10 +80,16 @@ func (l *simulatedLink) callRemotely(ctx context.Context, label string, cut *fau
 	return actionErr
 }
 
-// databaseServer executes one statement or transaction at a time, in no simulated time.
+// channelMutex lets simulated time advance while a goroutine waits for it.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
+
+// databaseServer executes one statement or transaction at a time. Only that of a rebuild takes simulated time.
 type databaseServer struct {
 	sqldb.Database
-	mutex         sync.Mutex
+	mutex         channelMutex
 	failoverCount atomic.Int64
 }
 
@@ -111,12 +123,13 @@ type simulatedDatabase struct {
 
 func (d simulatedDatabase) callServer(ctx context.Context, label string, action func(*databaseServer) error) error {
 	return d.link.callRemotely(ctx, label, &d.link.databaseCut, func() error {
-		d.server.mutex.Lock()
-		defer d.server.mutex.Unlock()
-		if d.server == d.link.primary && d.link.formerPrimaryUse.getRemainder() > 0 {
+		server := cmp.Or(d.link.server.Load(), d.server)
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		if server == d.link.primary && d.link.formerPrimaryUse.getRemainder() > 0 {
 			return action(d.link.formerPrimary)
 		}
-		return action(d.server)
+		return action(server)
 	})
 }
 
@@ -139,7 +152,7 @@ func (d simulatedDatabase) Query(ctx context.Context, statement string, argument
 func (d simulatedDatabase) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
 	return d.callServer(ctx, "transaction", func(server *databaseServer) error {
 		err := server.RunTransaction(context.Background(), body)
-		d.link.observeCommit(server)
+		d.link.oracle.observeCommit(server)
 		if server == d.link.formerPrimary && d.link.isolation.getRemainder() <= 0 {
 			return errors.Join(err, errInjected)
 		}
@@ -164,6 +177,7 @@ func (s simulatedStore) UploadJournalVideo(ctx context.Context, video []byte) (v
 	}
 	header, err := s.link.key.DecodeHeader(video)
 	requireSuccess(s.link.t, err)
+	s.link.oracle.observeUpload(video)
 	label := fmt.Sprint(header.Kind)
 	if random := s.link.deriveRandom("late " + label); s.link.hasFaults.Load() && random.IntN(30) == 0 {
 		s.link.tasks.Go(func() {
@@ -192,7 +206,7 @@ func (s simulatedStore) Stat(ctx context.Context, videoID string) error {
 		if isDeleted && (s.isIsolated() || time.Since(deletedAt.(time.Time)) < 5*time.Second) {
 			return nil
 		}
-		return s.Store.Stat(ctx, videoID)
+		return cmp.Or(s.Store.Stat(ctx, videoID), s.injectLoss(videoID))
 	})
 }
 
@@ -208,8 +222,57 @@ func (s simulatedStore) Delete(ctx context.Context, videoID string) error {
 		return errInjected
 	}
 	return s.link.callRemotely(ctx, "delete", &s.link.storeCut, func() error {
-		defer s.link.checkExtents()
+		defer s.link.oracle.observeDeletion(videoID)
 		s.link.deletionTimes.LoadOrStore(videoID, time.Now())
 		return s.Store.Delete(ctx, videoID)
 	})
+}
+
+func (s simulatedStore) injectLoss(videoID string) error {
+	if s.link.losesMarkers && hasMarkerSize(videoID) && (s.link.linkSeed^xxhash.Sum64String(videoID))%2 == 0 {
+		return client.ErrUnavailable
+	}
+	return nil
+}
+
+// slowReadingStore lets other processes act during a listing, and between two reads.
+type slowReadingStore struct{ simulatedStore }
+
+func (s slowReadingStore) ReadPrefix(ctx context.Context, videoID string, maxBytes int64) (prefix []byte, err error) {
+	err = s.link.callRemotely(ctx, "read "+videoID, &s.link.storeCut, func() (err error) {
+		prefix, err = s.Store.ReadPrefix(ctx, videoID, maxBytes)
+		return cmp.Or(err, s.injectLoss(videoID))
+	})
+	return prefix, err
+}
+
+// List reads each part of the ID space at another time.
+func (s slowReadingStore) List(ctx context.Context) iter.Seq2[client.Video, error] {
+	const pageCount = 4
+	return func(yield func(client.Video, error) bool) {
+		for pageIndex := range uint64(pageCount) {
+			wait.Sleep(ctx, drawDuration(s.link.deriveRandom("page"), 400*time.Millisecond))
+			var page []client.Video
+			err := s.link.callRemotely(ctx, "list", &s.link.storeCut, func() error {
+				for video, err := range s.Store.List(ctx) {
+					if err != nil {
+						return err
+					}
+					if xxhash.Sum64String(video.ID)%pageCount == pageIndex {
+						page = append(page, video)
+					}
+				}
+				return nil
+			})
+			if err != nil {
+				yield(client.Video{}, err)
+				return
+			}
+			for _, video := range page {
+				if !yield(video, nil) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -45,6 +45,20 @@ type simulation struct {
 	// backups has the primary after each of its latest commits. primary.mutex guards it.
 	backups []tableDump
 	history
+	oracle oracle
+	// messageFaultDivisor divides the probabilities that a message is late or lost.
+	messageFaultDivisor int
+}
+
+// oracle is told what the processes do, and reports what violates a promise.
+type oracle interface {
+	// observeCommit runs with server.mutex held.
+	observeCommit(server *databaseServer)
+	observeUpload(video []byte)
+	observeDeletion(videoID string)
+	recordAcknowledgement(key string, result Result)
+	// beginRead returns the check of the read's result, which is the zero value for an absent key.
+	beginRead(key string) func(Summary)
 }
 
 type simulatedGateway struct {
@@ -87,7 +101,8 @@ func drawDuration(random *rand.Rand, maxDuration time.Duration) time.Duration {
 }
 
 func newSimulation(t *testing.T, seed uint64, faults databaseFaults) *simulation {
-	s := &simulation{t: t, seed: seed, databaseFaults: faults, videos: indextest.NewStore()}
+	s := &simulation{t: t, seed: seed, databaseFaults: faults, videos: indextest.NewStore(), messageFaultDivisor: 1}
+	s.oracle = s
 	s.options = buildOptions(createSQLitePath(t), s.videos)
 	s.options.CollectionDelay = time.Nanosecond
 	s.options.DayDuration = 2 * time.Second
@@ -99,7 +114,7 @@ func newSimulation(t *testing.T, seed uint64, faults databaseFaults) *simulation
 		_, err = opened.database.Execute(t.Context(), "PRAGMA synchronous = OFF")
 		requireSuccess(t, err)
 		s.storage = opened
-		return &databaseServer{Database: opened.database}
+		return &databaseServer{Database: opened.database, mutex: make(channelMutex, 1)}
 	}
 	s.standby = openServer(buildOptions(createSQLitePath(t), s.videos))
 	requireSuccess(t, replaceSchema(t.Context(), s.standby, s.key))
@@ -112,20 +127,18 @@ func newSimulation(t *testing.T, seed uint64, faults databaseFaults) *simulation
 	return s
 }
 
-func (s *simulation) runScenario() {
-	ctx, stopProcesses := context.WithCancel(s.t.Context())
-	defer time.Sleep(time.Minute) // Lets the last polls end.
-	defer s.tasks.Wait()
-	defer stopProcesses()
+// createBucket precedes the faults.
+func (s *simulation) createBucket() {
 	operator := s.connectProcess(&simulatedLink{simulation: s}, false)
-	requireSuccess(s.t, operator.startLoops(ctx))
-	_, err := operator.Submit(ctx, Request{CreateBucket: &CreateBucket{Name: testBucket}})
+	requireSuccess(s.t, operator.startLoops(s.t.Context()))
+	_, err := operator.Submit(s.t.Context(), Request{CreateBucket: &CreateBucket{Name: testBucket}})
 	requireSuccess(s.t, errors.Join(err, operator.Close()))
+}
 
-	workloadContext, cancel := context.WithTimeout(ctx, simulatedDuration)
-	defer cancel()
+// newActionRepeater returns a function that runs action after random delays of up to maxPeriod, until ctx ends.
+func (s *simulation) newActionRepeater() func(context.Context, time.Duration, func(context.Context, *rand.Rand)) {
 	random := rand.New(rand.NewPCG(s.seed, 0))
-	repeatAction := func(ctx context.Context, maxPeriod time.Duration, action func(context.Context, *rand.Rand)) {
+	return func(ctx context.Context, maxPeriod time.Duration, action func(context.Context, *rand.Rand)) {
 		random := rand.New(rand.NewPCG(random.Uint64(), 0))
 		s.tasks.Go(func() {
 			for wait.Sleep(ctx, drawDuration(random, maxPeriod)) {
@@ -133,9 +146,23 @@ func (s *simulation) runScenario() {
 			}
 		})
 	}
+}
+
+func (s *simulation) runScenario() {
+	ctx, stopProcesses := context.WithCancel(s.t.Context())
+	defer time.Sleep(time.Minute) // Lets the last polls end.
+	defer s.tasks.Wait()
+	defer stopProcesses()
+	s.createBucket()
+
+	workloadContext, cancel := context.WithTimeout(ctx, simulatedDuration)
+	defer cancel()
+	repeatAction := s.newActionRepeater()
 	s.hasFaults.Store(true)
 	for gatewayIndex := range s.gateways {
-		repeatAction(ctx, time.Second, func(ctx context.Context, random *rand.Rand) { s.runGateway(ctx, random, gatewayIndex) })
+		repeatAction(ctx, time.Second, func(ctx context.Context, random *rand.Rand) {
+			s.runGateway(ctx, &simulatedLink{simulation: s, linkSeed: random.Uint64()}, gatewayIndex)
+		})
 		repeatAction(workloadContext, 500*time.Millisecond, s.writeKey)
 		repeatAction(workloadContext, 500*time.Millisecond, s.writeKey)
 		for range 3 {
@@ -160,17 +187,21 @@ func (s *simulation) runScenario() {
 func (s *simulation) connectProcess(link *simulatedLink, isGateway bool) *Index {
 	options := s.options
 	options.IsGateway = isGateway
-	x := newIndex(storage{simulatedDatabase{link, s.primary}, simulatedStore{s.videos, link}, s.key}, options)
+	store := simulatedStore{s.videos, link}
+	x := newIndex(storage{simulatedDatabase{link, s.primary}, store, s.key}, options)
 	x.readPool = x.database
-	x.standby = &standby{database: simulatedDatabase{link, s.standby}}
+	if link.server.Load() == nil {
+		x.standby = &standby{database: simulatedDatabase{link, s.standby}}
+	} else {
+		x.store = slowReadingStore{store}
+	}
 	return x
 }
 
 // runGateway runs one gateway from its start until it is killed.
-func (s *simulation) runGateway(ctx context.Context, random *rand.Rand, gatewayIndex int) {
+func (s *simulation) runGateway(ctx context.Context, link *simulatedLink, gatewayIndex int) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	link := &simulatedLink{simulation: s, linkSeed: random.Uint64()}
 	x := s.connectProcess(link, true)
 	if x.startLoops(ctx) == nil {
 		s.gateways[gatewayIndex].Store(&simulatedGateway{x, link, stop})
@@ -218,7 +249,7 @@ func (s *simulation) writeKey(ctx context.Context, random *rand.Rand) {
 		time.Sleep(drawDuration(random, 8*time.Second)) // Lets collection or fsck overtake the request.
 	}
 	if result, err := gateway.Submit(ctx, request); err == nil {
-		s.recordAcknowledgement(key, result.Version)
+		s.oracle.recordAcknowledgement(key, result)
 	}
 }
 
@@ -228,18 +259,18 @@ func (s *simulation) readKey(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	key := drawKey(random)
-	checkResult := s.beginRead(key)
+	checkResult := s.oracle.beginRead(key)
 	if random.IntN(10) == 0 {
 		if page, err := gateway.List(ctx, testBucket, ListQuery{Prefix: key, Delimiter: "/", Limit: 1}); err == nil {
-			checkResult(append(page.Entries, Entry[Summary]{})[0].Value.Version)
+			checkResult(append(page.Entries, Entry[Summary]{})[0].Value)
 		}
 		return
 	}
 	switch object, err := gateway.Lookup(ctx, testBucket, key); {
 	case err == nil:
-		checkResult(object.Version)
+		checkResult(object.Summary)
 	case ignoreRefusal(err) == nil:
-		checkResult(0)
+		checkResult(Summary{})
 	}
 }
 
@@ -331,7 +362,6 @@ func (s *simulation) rebuildIfRefused(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// observeCommit runs with primary.mutex held.
 func (s *simulation) observeCommit(server *databaseServer) {
 	current, err := readHead(context.Background(), server)
 	if errors.Is(err, ErrNotInitialized) {
