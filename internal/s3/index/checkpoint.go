@@ -32,24 +32,27 @@ type journalSize struct {
 	checkpointBytes     int64
 	segmentBytes        int64
 	oldestSegmentMillis int64
+	// hasEarlierVideos is set if a rebuild has registered videos that precede the checkpoint.
+	hasEarlierVideos bool
 }
 
 func (s journalSize) isCheckpointDue(now time.Time, dayDuration time.Duration) bool {
 	isOld := s.segmentBytes > 0 && now.Sub(time.UnixMilli(s.oldestSegmentMillis)) >= checkpointDays*dayDuration
-	return isOld || s.segmentBytes > max(s.checkpointBytes, minJournalBytes)
+	return isOld || s.hasEarlierVideos || s.segmentBytes > max(s.checkpointBytes, minJournalBytes)
 }
 
 func (x *Index) writeCheckpointIfDue(ctx context.Context) error {
 	const statement = `WITH newest AS (SELECT coalesce(max(sequence), 0) AS start FROM s3_journal WHERE kind = ?)
 		SELECT (SELECT coalesce(sum(size_bytes), 0) FROM s3_journal, newest WHERE kind = ? AND sequence = start),
-			coalesce(sum(size_bytes + ?), 0), coalesce(min(created_at), 0)
+			coalesce(sum(size_bytes + ?), 0), coalesce(min(created_at), 0),
+			EXISTS (SELECT 1 FROM s3_journal, newest WHERE sequence < start)
 		FROM s3_journal, newest WHERE kind = ? AND sequence > start`
 	arguments := []any{
 		int64(journal.KindCheckpoint), int64(journal.KindPage), segmentOverheadBytes, int64(journal.KindSegment),
 	}
 	var size journalSize
 	_, err := sqldb.QueryRow(ctx, x.database, statement, arguments,
-		&size.checkpointBytes, &size.segmentBytes, &size.oldestSegmentMillis)
+		&size.checkpointBytes, &size.segmentBytes, &size.oldestSegmentMillis, &size.hasEarlierVideos)
 	if err != nil || !size.isCheckpointDue(time.Now(), x.options.DayDuration) {
 		return err
 	}

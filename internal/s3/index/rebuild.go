@@ -203,28 +203,25 @@ func mergeChanges(segments []changeSet) (merged changeSet, err error) {
 	return merged, nil
 }
 
-// registerJournal registers the videos of the replay, and hands those before its checkpoint to collection. The
-// others, such as discarded segments, remain as orphans.
+// registerJournal registers the videos of the restored history, and all before its checkpoint. The others, such as
+// discarded segments, remain as orphans.
+//
+// It releases none. The replay may have read the copy of a segment, or the record of a checkpoint, from an upload
+// that failed, and which is therefore not durable. The videos before that checkpoint make the next one due.
 func (p *rebuildPlan) registerJournal(ctx context.Context, q sqldb.Querier) error {
 	neededIDs := p.replay.CollectVideoIDs()
-	// The copy of a segment that the replay has read may come from a failed upload, and so may not be durable.
-	neededBatchIDs := map[journal.BatchID]bool{}
+	replayedBatchIDs := map[journal.BatchID]bool{}
 	for _, segment := range p.replay.Segments {
-		neededBatchIDs[segment.BatchID] = true
+		replayedBatchIDs[segment.BatchID] = true
 	}
-	var neededVideos []journal.Video
-	var released changeSet
+	var videos []journal.Video
 	for _, video := range p.inventory.videos {
-		if neededIDs[video.ID] || video.Kind == journal.KindSegment && neededBatchIDs[video.BatchID] {
-			neededVideos = append(neededVideos, video)
-		} else if !video.Kind.IsMarker() && video.Sequence < p.replay.Checkpoint.StartSequence {
-			released.UnusedVideoIDs = append(released.UnusedVideoIDs, video.ID)
+		isInHistory := replayedBatchIDs[video.BatchID] || video.Sequence < p.replay.Checkpoint.StartSequence
+		if neededIDs[video.ID] || isInHistory && !video.Kind.IsMarker() {
+			videos = append(videos, video)
 		}
 	}
-	if err := registerJournalVideos(ctx, q, neededVideos...); err != nil {
-		return err
-	}
-	return applyChanges(ctx, q, released, map[string]row{})
+	return registerJournalVideos(ctx, q, videos...)
 }
 
 // countMissingExtents fails at the first extent that the store lacks, unless the options allow it.

@@ -262,3 +262,26 @@ func TestSQLiteAdmitsOneGateway(t *testing.T) {
 	_, err := Open(t.Context(), f.options)
 	requireError(t, err, errSecondGateway)
 }
+
+func TestRebuildReleasesNothingForAnUnacknowledgedCheckpoint(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "text")
+		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+			videoID, err := upload()
+			if len(f.listJournalVideos(journal.KindCheckpoint)) > 0 {
+				return "", errInjected
+			}
+			return videoID, err
+		})
+		requireError(t, f.WriteCheckpoint(t.Context()), errInjected)
+		f.videos.setUploadHook(nil)
+		requireSuccess(t, f.Close())
+		rebuilt := f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil))
+		rebuilt.runCheck(CheckOptions{ShouldDeleteOrphans: true})
+		rebuilt.collectAllGarbage(1)
+		// The only replica of the failed upload is lost.
+		requireSuccess(t, f.videos.Delete(t.Context(), f.listJournalVideos(journal.KindCheckpoint)[0].ID))
+		rebuilt.requireEqualRebuild()
+	})
+}

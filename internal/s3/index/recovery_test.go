@@ -139,6 +139,7 @@ func testGarbageSurvivesRebuild(t testing.TB, f *fixture) {
 	requireSuccess(t, errors.Join(f.WriteCheckpoint(t.Context()), f.Close()))
 	rebuilt := f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil))
 	rebuilt.awaitJournaledTerm()
+	requireSuccess(t, rebuilt.writeCheckpointIfDue(t.Context()))
 	rebuilt.collectAllGarbage(0)
 	for _, video := range append(f.listJournalVideos(journal.KindSegment), f.listJournalVideos(journal.KindPage)...) {
 		payload, err := f.downloadEncodedPayload(t.Context(), video.ID)
