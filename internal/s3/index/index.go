@@ -92,6 +92,7 @@ type Index struct {
 	// polledServerID is that of the last poll that got an answer. It belongs to the running poll.
 	polledServerID int64
 	readLease      atomic.Pointer[readLease]
+	lastStall      atomic.Pointer[commitStall]
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 

@@ -67,7 +67,7 @@ func readVerifiedObjectCount(ctx context.Context, q sqldb.Querier, bucketID int6
 // would start a new count, and the deletion of that copy would release a video that its source still needs.
 func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]row) error {
 	var videoIDs []string
-	for _, rowKey := range rowKeys {
+	for _, rowKey := range slices.Compact(slices.Sorted(slices.Values(rowKeys))) {
 		extents, err := decodeExtents(rows[rowKey])
 		if err != nil {
 			return err

@@ -118,6 +118,7 @@ func (w *writer) awaitPrimaryLoss(ctx context.Context) error {
 func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	defer w.watchCommit(ctx)()
 	err = w.database.RunTransaction(ctx, func(q sqldb.Querier) error {
 		const statement = `UPDATE s3_head SET writer_id = ?, renewal_count = renewal_count + 1
 			WHERE writer_id = ? AND renewal_count = ? AND NOT is_stale RETURNING state, ` + sqldb.ServerID
@@ -175,7 +176,9 @@ func (w *writer) renewLeaseRepeatedly(ctx context.Context) error {
 		minSequence := w.appliedSequence.Load()
 		// A renewal may have to wait for the lock of this writer's own transaction.
 		renewalContext, cancel := context.WithTimeout(ctx, batchTimeout)
+		stopWatching := w.watchCommit(renewalContext)
 		stored, err := w.renewLease(renewalContext, w.database)
+		stopWatching()
 		cancel()
 		if err != nil {
 			return err

@@ -131,5 +131,5 @@ func (s *Server) checkHealth(c fiber.Ctx) error {
 	if s.isStoreUnreachable.Load() {
 		return access.NewUnavailableError("video store")
 	}
-	return s.backend.Index.CheckHealth(indexContext)
+	return s.backend.Index.CheckReadiness(indexContext)
 }

@@ -33,21 +33,6 @@ const (
 const postgresServerID = `(SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT
 	+ (extract(epoch FROM stats_reset) * 1e6)::BIGINT + pg_relation_filenode('s3_head')::BIGINT FROM pg_stat_get_archiver())`
 
-// sessionDefaults apply unless the URL has a parameter of the same name.
-var sessionDefaults = map[string]string{
-	"application_name": "coralreel-s3",
-	// The timeouts make the server release the locks of a client that is paused or cut off.
-	"idle_in_transaction_session_timeout": "3s",
-	"tcp_user_timeout":                    "5s",
-	// Every statement has an index. These settings make the planner use it whatever the statistics say, which
-	// lag behind a rebuild or a migration, and then one plan serves all parameters.
-	"enable_seqscan":    "off",
-	"enable_bitmapscan": "off",
-	"plan_cache_mode":   "force_generic_plan",
-	// The cost that the planner adds to the scan of a table with one row would otherwise cause a compilation.
-	"jit": "off",
-}
-
 // RunLongTransaction is for a transaction whose locks no other process waits for. Unlike one of RunTransaction, it
 // survives if this process computes or stalls for seconds between two statements.
 func RunLongTransaction(ctx context.Context, database Database, body func(Querier) error) error {
@@ -70,9 +55,6 @@ func openPostgreSQL(address string) (Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	for name, value := range sessionDefaults {
-		config.RuntimeParams[name] = cmp.Or(config.RuntimeParams[name], value)
-	}
 	connector := &failoverConnector{}
 	hostConfigs := splitByHost(config)
 	connectTimeout := failoverTimeout
@@ -87,7 +69,7 @@ func openPostgreSQL(address string) (Database, error) {
 			}
 			return nil
 		})
-		connector.hosts = append(connector.hosts, stdlib.GetConnector(*hostConfig, requireActiveHost))
+		connector.hosts = append(connector.hosts, stdlib.GetConnector(*hostConfig, requireActiveHost, stdlib.OptionAfterConnect(configureSession)))
 	}
 	return connector.openPool(), nil
 }
@@ -122,6 +104,35 @@ func SwitchHost(database Database) bool {
 		c.firstHostIndex.Store((hostIndex + 1) % int64(len(c.hosts)))
 	}
 	return true
+}
+
+// SwitchToOtherPrimary is SwitchHost if another host of database accepts writes, and reports whether one does.
+// Otherwise the connections remain, so a silent host delays no read.
+func SwitchToOtherPrimary(ctx context.Context, database Database) bool {
+	postgres, isPostgres := database.(postgresPool)
+	if !isPostgres {
+		return false
+	}
+	c := postgres.connector
+	activeHostIndex := c.activeHostIndex.Load()
+	for offset := 1; offset < len(c.hosts) && activeHostIndex != noHostIndex; offset++ {
+		hostIndex := (activeHostIndex + int64(offset)) % int64(len(c.hosts))
+		if isPrimary(ctx, c.hosts[hostIndex]) {
+			isSwitched := c.activeHostIndex.CompareAndSwap(activeHostIndex, hostIndex)
+			if isSwitched {
+				c.firstHostIndex.Store(hostIndex)
+			}
+			return isSwitched
+		}
+	}
+	return false
+}
+
+func isPrimary(ctx context.Context, host driver.Connector) bool {
+	connections := sql.OpenDB(host)
+	defer connections.Close()
+	var isStandby bool
+	return connections.QueryRowContext(ctx, "SELECT pg_is_in_recovery()").Scan(&isStandby) == nil && !isStandby
 }
 
 // splitByHost returns a configuration for each host of config. The fallbacks of one differ only in their use of TLS.

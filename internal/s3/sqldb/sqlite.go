@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +24,37 @@ type sqlitePools struct {
 	// pool has the connection for writes.
 	pool
 	readPool pool
+	walPath  string
+	// walLimitBytes is the size of the write-ahead log above which a transaction truncates it.
+	walLimitBytes *atomic.Int64
+}
+
+// maxWALBytes is below journal_size_limit, to which SQLite shortens the log when it restarts it by itself.
+const maxWALBytes = 32 << 20
+
+func (p sqlitePools) RunTransaction(ctx context.Context, body func(Querier) error) error {
+	if err := p.truncateLongWAL(ctx); err != nil {
+		return err
+	}
+	return p.pool.RunTransaction(ctx, body)
+}
+
+// truncateLongWAL waits for the running reads. SQLite's own checkpoints never do, so while reads overlap, it never
+// restarts the log. Reads that start meanwhile neither wait nor delay it.
+func (p sqlitePools) truncateLongWAL(ctx context.Context) error {
+	status, err := os.Stat(p.walPath)
+	if err != nil || status.Size() <= p.walLimitBytes.Load() {
+		return nil // The log is absent before the first write.
+	}
+	var isBusy bool
+	_, err = QueryRow(ctx, p.pool, "PRAGMA wal_checkpoint(TRUNCATE)", nil, &isBusy, new(int64), new(int64))
+	limitBytes := int64(maxWALBytes)
+	if isBusy {
+		// A read of another program has outlasted busy_timeout, and must not delay every transaction by as long.
+		limitBytes += status.Size()
+	}
+	p.walLimitBytes.Store(limitBytes)
+	return err
 }
 
 func (p sqlitePools) Query(ctx context.Context, statement string, arguments []any, visit func(ScanFunc) error) error {
@@ -39,6 +71,11 @@ func openSQLite(path string) (Database, error) {
 	if err != nil {
 		return nil, err
 	}
+	// SQLite stores its log beside the target of a symbolic link.
+	absolutePath, err = filepath.EvalSymlinks(absolutePath)
+	if err != nil {
+		return nil, err
+	}
 	fileID, err := computeFileID(absolutePath)
 	if err != nil {
 		return nil, err
@@ -50,9 +87,14 @@ func openSQLite(path string) (Database, error) {
 		return nil, err
 	}
 	serverID := strconv.FormatInt(fileID, 10)
-	return sqlitePools{
-		newPool(writeConnections, SQLite, serverID, 1), newPool(readConnections, SQLite, serverID, maxConnectionCount),
-	}, nil
+	pools := sqlitePools{
+		pool:          newPool(writeConnections, SQLite, serverID, 1),
+		readPool:      newPool(readConnections, SQLite, serverID, maxConnectionCount),
+		walPath:       absolutePath + "-wal",
+		walLimitBytes: &atomic.Int64{},
+	}
+	pools.walLimitBytes.Store(maxWALBytes)
+	return pools, nil
 }
 
 // computeFileID returns the ServerID of a SQLite file. It is equal for all processes that open the file, and differs
