@@ -285,3 +285,27 @@ func TestRebuildReleasesNothingForAnUnacknowledgedCheckpoint(t *testing.T) {
 		rebuilt.requireEqualRebuild()
 	})
 }
+
+func TestRebuiltDatabaseHidesABatchThatMayNotBeDurable(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("acknowledged", "text")
+		openWithoutWriter := func() *fixture {
+			store := &deletionRefusingStore{Store: f.videos}
+			store.isRefusing.Store(true)
+			return f.openProcess(f.rebuildWith(store, RebuildOptions{}, nil))
+		}
+		openWithoutWriter().requireText("acknowledged", "text")
+
+		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+			_, _ = upload()
+			return "", errInjected
+		})
+		f.submitRequest(f.buildPut("failed", "text"), ErrUnavailable)
+		requireSuccess(t, f.Close())
+		rebuilt := openWithoutWriter()
+		rebuilt.requireText("acknowledged", "text")
+		_, err := rebuilt.Lookup(t.Context(), testBucket, "failed")
+		requireError(t, err, errInheritedBatch)
+	})
+}

@@ -36,7 +36,8 @@ type rebuildPlan struct {
 
 func (s *storage) planRebuild(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
 	p := &rebuildPlan{storage: s, options: options}
-	for _, runStep := range []func(context.Context) error{p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay} {
+	steps := []func(context.Context) error{p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch}
+	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
 			return nil, err
 		}
