@@ -77,7 +77,10 @@ func (x *Index) Check(ctx context.Context, options CheckOptions) (CheckReport, e
 		steps = append(slices.Insert(steps, 0, c.commitOrphanCutoff), c.deleteOrphans)
 	}
 	for _, runStep := range steps {
-		if err := runStep(ctx); err != nil {
+		if err := runStep(ctx); errors.Is(err, ErrDamagedDatabase) {
+			c.addProblem("%v", err)
+			break
+		} else if err != nil {
 			return c.report, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,8 +61,8 @@ func testDamagedContent(t testing.TB, f *fixture) {
 	requireError(t, err, ErrDamagedDatabase)
 	f.requireDamagedSnapshot(buildDelete("key"))
 	requireError(t, f.WriteCheckpoint(t.Context()), ErrDamagedDatabase)
-	_, err = f.Check(t.Context(), CheckOptions{})
-	requireError(t, err, ErrDamagedDatabase)
+	report := f.runCheck(CheckOptions{ShouldDeleteOrphans: true})
+	requireEqual(t, "reportsDamage", strings.Contains(fmt.Sprint(report.Problems), ErrDamagedDatabase.Error()), true)
 
 	requireSuccess(t, f.Close())
 	_, err = Rebuild(t.Context(), f.options, RebuildOptions{ShouldReplace: true})

@@ -21,7 +21,8 @@ type operatorSimulation struct {
 	tree    *batchTree
 	servers []*databaseServer
 	// mayDiscard allows rebuilds up to an earlier time, which exempt batches from the checks.
-	mayDiscard bool
+	mayDiscard      bool
+	bucketCreatedAt time.Time
 	// snapshots has recent states of the servers, from which the operator makes copies. snapshotMutex guards it.
 	snapshots     []tableDump
 	snapshotMutex sync.Mutex
@@ -74,6 +75,7 @@ func (o *operatorSimulation) runScenario() {
 	defer time.Sleep(time.Minute) // Lets the last polls end.
 	defer stopTasks()
 	o.createBucket()
+	o.bucketCreatedAt = time.Now()
 	repeatAction := o.newActionRepeater()
 	o.hasFaults.Store(true)
 	for gatewayIndex := range o.gateways {
@@ -187,7 +189,7 @@ func (o *operatorSimulation) rebuildAnyServer(ctx context.Context, random *rand.
 	link.losesMarkers = random.IntN(5) == 0
 	options := RebuildOptions{ShouldReplace: random.IntN(2) == 0, SkipsUnreadableMarkers: link.losesMarkers}
 	if o.mayDiscard && random.IntN(2) == 0 {
-		options.Until = time.Now().Add(-drawDuration(random, 10*time.Second))
+		options.Until = time.Now().Add(-drawDuration(random, min(10*time.Second, time.Since(o.bucketCreatedAt))))
 	}
 	if server := link.server.Load(); random.IntN(3) == 0 {
 		server.mutex.Lock()
