@@ -26,7 +26,7 @@ func recordReply(operation *audit.Operation, reply protocol.ChangeReply) {
 	case "":
 		operation.AddField("epoch", fmt.Sprint(reply.Plan.NextEpoch))
 		operation.RecordOutcome(audit.OutcomeSucceeded, "")
-	case protocol.RefusalUnavailable:
+	case protocol.RefusalUnavailable, protocol.RefusalElection:
 		operation.RecordOutcome(audit.OutcomeFailed, reply.Detail)
 	default:
 		operation.RecordOutcome(audit.OutcomeRefused, reply.Detail)
@@ -35,10 +35,10 @@ func recordReply(operation *audit.Operation, reply protocol.ChangeReply) {
 
 func (c *controller) handleAuditedChange(ctx context.Context, node string, message protocol.ChangeMessage) protocol.ChangeReply {
 	if !message.Apply {
-		return c.handleChange(ctx, message.ChangeRequest)
+		return c.handleChange(ctx, message.ChangeRequest, message.Leadership)
 	}
 	operation := c.startOperation(protocol.ActionChange, node, message.Caller, message.ChangeRequest)
-	reply := c.handleChange(ctx, message.ChangeRequest)
+	reply := c.handleChange(ctx, message.ChangeRequest, message.Leadership)
 	recordReply(operation, reply)
 	return reply
 }

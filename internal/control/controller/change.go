@@ -16,7 +16,7 @@ import (
 const maxChangeAttemptCount = 5
 
 // handleChange plans an operator's change, and commits it if the request says so.
-func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
+func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRequest, leadership protocol.Leadership) protocol.ChangeReply {
 	if request.HasRemovals() || request.Settings.GetStripeWidth() != nil {
 		if err := c.waitForHeartbeats(ctx); err != nil {
 			return refuseChange(protocol.RefusalUnavailable, err)
@@ -24,9 +24,9 @@ func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRe
 	}
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
-	reply := c.attemptChange(ctx, request)
+	reply := c.attemptChange(ctx, request, leadership)
 	for attempt := 1; attempt < maxChangeAttemptCount && reply.Refusal == protocol.RefusalConflict && request.Epoch == nil; attempt++ {
-		reply = c.attemptChange(ctx, request)
+		reply = c.attemptChange(ctx, request, leadership)
 	}
 	return reply
 }
@@ -55,7 +55,7 @@ func (c *controller) beginChange(ctx context.Context) (*session, *clustermap.Map
 	return active, current, err
 }
 
-func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
+func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest, leadership protocol.Leadership) protocol.ChangeReply {
 	responsive := c.lastRound.Load().responsive // beginChange covers the epochs of these nodes.
 	active, current, err := c.beginChange(ctx)
 	isUnverified := errors.Is(err, errUnverified)
@@ -90,6 +90,10 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	}
 	if err := requireRemovalCheck(current, next, request); err != nil {
 		return refuseChange(protocol.RefusalInvalid, err)
+	}
+	// The read of current has told this member of any election, and a change since that read fails the commit.
+	if actual := (protocol.Leadership{Generation: active.generation, RaftTerm: active.GetStatus().Term}); leadership.RaftTerm != 0 && actual != leadership {
+		return refuseChange(protocol.RefusalElection, errors.New("the controllers have elected a leader since the request, so nothing has changed: repeat it"))
 	}
 	return c.commitChange(ctx, active, current, next, plan)
 }

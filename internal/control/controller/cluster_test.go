@@ -36,6 +36,7 @@ func TestClusterScenarios(t *testing.T) {
 		"old disk rejoins":               testOldDiskRejoins,
 		"two wiped need recovery":        testTwoWipedNeedRecovery,
 		"failed recovery is repeated":    testFailedRecoveryIsRepeated,
+		"late change is refused":         testChangeOfEndedLeadershipIsRefused,
 		"all wiped need recovery":        testAllWipedNeedRecovery,
 		"all initialized again":          testAllInitializedAgain,
 		"leader supersedes generation":   func(t *testing.T, cluster *controltest.Cluster) { testOldGenerationIsSuperseded(t, cluster, 0) },

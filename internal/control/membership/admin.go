@@ -151,27 +151,39 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
 		}
 	}
-	message := protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller}
-	plan, err := a.callController(ctx, protocol.MethodChange, message, request.AcceptDataLoss)
+	buildMessage := func(leadership protocol.Leadership) any {
+		return protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller, Leadership: leadership}
+	}
+	plan, err := a.callController(ctx, protocol.MethodChange, buildMessage, request.AcceptDataLoss)
 	if err == nil && plan.IsApplied && (request.RemoveController != "" || request.MoveController != nil) {
 		err = a.waitForControllerRemoval(ctx, plan.NextEpoch)
 	}
 	return plan, err
 }
 
-// callController sends request to one controller, once: a change whose outcome is unknown is never repeated.
-func (a *Agent) callController(ctx context.Context, method uint8, request any, acceptsUnverified bool) (protocol.ChangePlan, error) {
+// callController sends a request to one controller. It repeats it only after protocol.RefusalElection: a change whose
+// outcome is unknown is never repeated.
+func (a *Agent) callController(
+	ctx context.Context, method uint8, buildRequest func(protocol.Leadership) any, acceptsUnverified bool,
+) (protocol.ChangePlan, error) {
+	const maxAttemptCount = 3
 	caller, err := a.getCaller()
 	if err != nil {
 		return protocol.ChangePlan{}, err
 	}
-	controller, err := a.waitForController(ctx, acceptsUnverified)
-	if err != nil {
-		return protocol.ChangePlan{}, err
-	}
-	reply, err := protocol.Call[protocol.ChangeReply](ctx, caller, controller, method, changeTimeout, request)
-	if err != nil {
-		return protocol.ChangePlan{}, fmt.Errorf("controller=%s did not answer, so the outcome is unknown; check `coralreel cluster show`: %w", controller, err)
+	var controller string
+	reply := protocol.ChangeReply{Refusal: protocol.RefusalElection}
+	for attemptCount := 0; reply.Refusal == protocol.RefusalElection && attemptCount < maxAttemptCount; attemptCount++ {
+		report, err := a.waitForController(ctx, acceptsUnverified)
+		if err != nil {
+			return protocol.ChangePlan{}, err
+		}
+		controller = report.Name
+		request := buildRequest(protocol.Leadership{Generation: report.Epoch.GetGeneration(), RaftTerm: report.RaftTerm})
+		reply, err = protocol.Call[protocol.ChangeReply](ctx, caller, controller, method, changeTimeout, request)
+		if err != nil {
+			return protocol.ChangePlan{}, fmt.Errorf("controller=%s did not answer, so the outcome is unknown; check `coralreel cluster show`: %w", controller, err)
+		}
 	}
 	switch reply.Refusal {
 	case "":
@@ -195,28 +207,28 @@ func (a *Agent) callController(ctx context.Context, method uint8, request any, a
 
 // waitForController returns a controller that accepts changes, preferably the leader. With acceptsUnverified,
 // one with protocol.ProblemUnverified suffices after electionTimeout.
-func (a *Agent) waitForController(ctx context.Context, acceptsUnverified bool) (string, error) {
+func (a *Agent) waitForController(ctx context.Context, acceptsUnverified bool) (ControllerReport, error) {
 	deadline := time.Now().Add(electionTimeout)
 	for {
-		var selected string
+		var selected ControllerReport
 		var problems []string
 		isOverdue := time.Now().After(deadline)
 		for _, report := range a.GetControllerStatus(ctx).Controllers {
 			isTolerated := acceptsUnverified && isOverdue && report.Problem == protocol.ProblemUnverified
 			if report.Problem != "" && !isTolerated {
 				problems = append(problems, report.Name+": "+report.Problem)
-			} else if selected == "" || report.Role == protocol.RoleLeader {
-				selected = report.Name
+			} else if selected.Name == "" || report.Role == protocol.RoleLeader {
+				selected = report
 			}
 		}
-		if selected != "" {
+		if selected.Name != "" {
 			return selected, nil
 		}
 		if isOverdue {
-			return "", fmt.Errorf("no controller accepts changes (%s); start the controllers, or run `coralreel cluster recover` if their quorum is lost permanently", strings.Join(problems, "; "))
+			return ControllerReport{}, fmt.Errorf("no controller accepts changes (%s); start the controllers, or run `coralreel cluster recover` if their quorum is lost permanently", strings.Join(problems, "; "))
 		}
 		if !wait.Sleep(ctx, retryInterval) {
-			return "", ctx.Err()
+			return ControllerReport{}, ctx.Err()
 		}
 	}
 }

@@ -13,4 +13,13 @@ const (
 type ChangeMessage struct {
 	ChangeRequest
 	Caller audit.Caller `json:"caller"`
+	// Leadership is the one under which the sender chose the controller. Release 0.5.0 omits it.
+	Leadership Leadership `json:"leadership,omitzero"`
+}
+
+// Leadership identifies one leader's period. A controller that hangs reads its requests after their senders have
+// reported an unknown outcome, and the others have elected a successor. It must not commit them then.
+type Leadership struct {
+	Generation uint64 `json:"generation"`
+	RaftTerm   uint64 `json:"raft_term"`
 }

@@ -115,6 +115,7 @@ type Refusal string
 const (
 	RefusalInvalid     Refusal = "invalid"
 	RefusalConflict    Refusal = "conflict" // the map is not at ChangeRequest.Epoch
+	RefusalElection    Refusal = "election" // nothing was committed, because ChangeMessage.Leadership has ended
 	RefusalUnavailable Refusal = "unavailable"
 )
 

@@ -106,6 +106,8 @@ type ControllerState struct {
 	Role   Role             `json:"role,omitempty"`
 	Epoch  clustermap.Epoch `json:"epoch,omitempty"`
 	Leader string           `json:"leader,omitempty"`
+	// RaftTerm changes with each election.
+	RaftTerm uint64 `json:"raft_term,omitempty"`
 	// Problem says why the controller refuses changes. It is empty if it accepts them.
 	Problem string `json:"problem,omitempty"`
 	// NeedsRecovery is true if etcd holds an older map than some process does.

@@ -1,0 +1,40 @@
+package controller_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/controller/controltest"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+)
+
+// The request is one that a hung leader reads from its socket after the others have elected a successor.
+func testChangeOfEndedLeadershipIsRefused(t *testing.T, cluster *controltest.Cluster) {
+	var leader membership.ControllerReport
+	cluster.WaitUntil("a controller leads", func() bool {
+		for _, report := range cluster.GetStatus().Controllers {
+			if report.Role == protocol.RoleLeader {
+				leader = report
+			}
+		}
+		return leader.Name != ""
+	})
+	cluster.StopController(leader.Name)
+	cluster.StartController(leader.Name, restart)
+	cluster.WaitForVoters(3)
+	message := protocol.ChangeMessage{
+		ChangeRequest: protocol.ChangeRequest{IsDemotionPaused: new(true), Apply: true},
+		Leadership:    protocol.Leadership{Generation: leader.Epoch.GetGeneration(), RaftTerm: leader.RaftTerm},
+	}
+	var reply protocol.ChangeReply
+	cluster.WaitUntil("the former leader decides", func() bool {
+		var err error
+		reply, err = protocol.Call[protocol.ChangeReply](t.Context(), cluster.Nodes["east-0"].Transport, leader.Name, protocol.MethodChange, time.Minute, message)
+		return err == nil && reply.Refusal != protocol.RefusalUnavailable
+	})
+	if reply.Refusal != protocol.RefusalElection {
+		t.Fatalf("reply=%+v, expected refusal=%s", reply, protocol.RefusalElection)
+	}
+	toggleDemotion(t, cluster)
+}

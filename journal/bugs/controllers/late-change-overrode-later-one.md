@@ -1,0 +1,13 @@
+# A hung leader committed a failed change after a later one
+
+**Found by** an independent test of the operator's tools. The leader was paused before it read a request, so the command failed, and `cluster show` had no change.
+When it resumed, it committed the request through its successor, over a later, acknowledged change, in 18 of 18 rounds.
+
+**Cause.** `--yes` names no epoch, because the map changes faster than a plan can be applied while moves end. Nothing else bound the request to its time.
+
+**Fix.** A request names the generation and the Raft term under which its node chose the controller. The controller compares them after it has read the map, and its commit fails if the map has changed since that read.
+The node repeats a request that is refused for this reason.
+
+**Cost.** None. A controller that hangs between that comparison and its proposal can still commit later, but only while the map is unchanged, so it overrides nothing.
+
+**Tests.** The scenario "late change is refused" of `TestClusterScenarios`.
