@@ -2,6 +2,7 @@
 
 **Found by** an independent test of the operator's tools. The leader was paused before it read a request, so the command failed, and `cluster show` had no change.
 When it resumed, it committed the request through its successor, over a later, acknowledged change, in 18 of 18 rounds.
+A `remove` that was committed so late had an outdated check of the records, and made up to 41 of 600 videos unreadable after faults within the budget.
 
 **Cause.** `--yes` names no epoch, because the map changes faster than a plan can be applied while moves end. Nothing else bound the request to its time.
 
@@ -9,5 +10,6 @@ When it resumed, it committed the request through its successor, over a later, a
 The node repeats a request that is refused for this reason.
 
 **Cost.** None. A controller that hangs between that comparison and its proposal can still commit later, but only while the map is unchanged, so it overrides nothing.
+That window is the encoding of one map, and no test has hit it.
 
 **Tests.** The scenario "late change is refused" of `TestClusterScenarios`.
