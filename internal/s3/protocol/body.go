@@ -132,7 +132,8 @@ func validateFraming(ctx context.Context, decoded io.Reader, declaredBytes int64
 	header := &getRequest(ctx).Request.Header
 	decoder, isDecoded := decoded.(middlewares.ChecksumReader)
 	// With the digest of the body in a signed header, S3 takes aws-chunked for a coding of the object itself.
-	isVerbatim := len(header.Peek("Authorization")) > 0 && !utils.IsSpecialPayload(string(header.Peek(payloadHashOption)))
+	payloadHash := string(header.Peek(payloadHashOption))
+	isVerbatim := len(header.Peek("Authorization")) > 0 && payloadHash != "" && !utils.IsSpecialPayload(payloadHash)
 	for name, value := range listOptions(ctx, getFormFields(ctx)) {
 		isIgnored := false
 		switch name {

@@ -19,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 const signedChunksPayload = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
@@ -197,9 +198,7 @@ func (f *fixture) startHeldUpload(target string) func() reply {
 	extentCount := len(f.listExtentIDs())
 	content := generateContent(testExtentBytes + 1)
 	sendRest := f.startRequest(fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", target, f.address, len(content)+1, content))
-	for len(f.listExtentIDs()) == extentCount {
-		time.Sleep(time.Millisecond)
-	}
+	testsupport.WaitUntil(f, time.Minute, "the first extent is stored", func() bool { return len(f.listExtentIDs()) > extentCount })
 	return func() reply { return sendRest("a") }
 }
 

@@ -78,7 +78,7 @@ func FuzzValidateDocument(f *testing.F) {
 func TestConditionOfACreatedUploadAppliesToItsCompletion(t *testing.T) {
 	f := startFixture(t)
 	completeUpload := func(condition string) reply {
-		var upload struct{ UploadId string } //nolint:revive,staticcheck // This is the element's name.
+		var upload struct{ UploadId string } //nolint:revive // This is the element's name.
 		f.requireSuccess(xml.Unmarshal([]byte(f.sendDocument(http.MethodPost, "/videos/clip?uploads", "", condition).body), &upload))
 		target := "/videos/clip?uploadId=" + upload.UploadId
 		etag := f.sendDocument(http.MethodPut, target+"&partNumber=1", condition).header.Get("ETag")

@@ -135,7 +135,7 @@ func hasFileName(dispositionParameters map[string]string) bool {
 func (f *formFile) Read(buffer []byte) (int, error) {
 	byteCount, err := f.content.Read(buffer)
 	f.readBytes += int64(byteCount)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		if err = f.validateRest(); err == nil {
 			return byteCount, io.EOF
 		}

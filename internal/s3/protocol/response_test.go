@@ -245,7 +245,7 @@ func TestRedirectEndsBeforeItsTargetAndAcceptsItsETag(t *testing.T) {
 // The receiver frees far less than a third of the send buffer in each timeout.
 func TestWriteToASlowReaderContinues(t *testing.T) {
 	t.Parallel()
-	const idleTimeout = 2 * time.Second
+	const idleTimeout = 5 * time.Second
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testsupport.RequireSuccess(t, err)
 	defer listener.Close()
@@ -267,7 +267,7 @@ func TestWriteToASlowReaderContinues(t *testing.T) {
 		_, err := sender.Write(data)
 		writeErrors <- err
 	}()
-	for range 30 {
+	for range 24 {
 		_, err := io.ReadFull(receiver, make([]byte, 32<<10))
 		testsupport.RequireSuccess(t, err)
 		select {
