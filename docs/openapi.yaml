@@ -114,10 +114,13 @@ paths:
       summary: Delete a video permanently
       description: It is idempotent. A request that got 503 may still take effect.
       security: [{deleteToken: []}, {gatewayToken: []}, {adminToken: []}]
+      parameters:
+        - {name: force_s3, in: query, description: Lets a delete or admin token delete a video of the S3 gateway, schema: {type: boolean, default: false}}
       responses:
         "204": {description: "The tombstone is durable, and every connected node answers 410 within 5 s"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: "The video belongs to the S3 gateway, and the request has neither its token nor force_s3", content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
     put:
       operationId: importVideo
