@@ -18,7 +18,7 @@ import (
 // Replica describes one replica on this node.
 type Replica struct {
 	ID          videoid.ID
-	StoredAt    time.Time // When it was written, or when the process started.
+	StoredAt    time.Time // When it was written, or the start of the process if it was loaded from a volume.
 	IsCommitted bool
 }
 
@@ -35,8 +35,16 @@ type replicaTable struct {
 	groups    map[uint32][]Replica
 	added     []Replica // since the last TakeNewReplicas
 	onAdd     wait.Trigger
+	// loadedAt is the StoredAt of the replicas that a reload adds. Each reload subtracts a nanosecond, so that StoredAt
+	// distinguishes a replica that has returned from its earlier entry.
+	loadedAt time.Time
 }
 
+func newReplicaTable(store blobstore.Store) *replicaTable {
+	return &replicaTable{store: store, groups: map[uint32][]Replica{}, onAdd: wait.NewTrigger(), loadedAt: time.Now()}
+}
+
+// reload copies the store's list of replicas. Those that the table already has keep their StoredAt.
 func (table *replicaTable) reload() error {
 	for index := range table.refreshMutexes {
 		table.refreshMutexes[index].Lock()
@@ -48,9 +56,18 @@ func (table *replicaTable) reload() error {
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.positions, table.groups = idmap.Map[int]{}, map[uint32][]Replica{}
+	var listedIDs idmap.Map[struct{}]
 	for _, entry := range entries {
-		table.applyEntry(entry)
+		listedIDs.Set(&entry.ID, struct{}{})
+		table.applyEntry(entry, table.loadedAt)
+	}
+	table.loadedAt = table.loadedAt.Add(-time.Nanosecond)
+	for group, replicas := range table.groups {
+		for position, replica := range slices.Backward(replicas) {
+			if listedIDs.Find(&replica.ID) == nil {
+				table.removeReplica(group, position)
+			}
+		}
 	}
 	return nil
 }
@@ -66,10 +83,10 @@ func (table *replicaTable) refreshVideo(id videoid.ID) {
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.applyEntry(entry)
+	table.applyEntry(entry, time.Now())
 }
 
-func (table *replicaTable) applyEntry(entry blobstore.Entry) {
+func (table *replicaTable) applyEntry(entry blobstore.Entry, storedAt time.Time) {
 	group := entry.ID.GetGroup()
 	switch position := table.positions.Find(&entry.ID); {
 	case position != nil && entry.HasReplica:
@@ -78,7 +95,7 @@ func (table *replicaTable) applyEntry(entry blobstore.Entry) {
 		table.removeReplica(group, *position)
 	case entry.HasReplica:
 		table.positions.Set(&entry.ID, len(table.groups[group]))
-		replica := Replica{ID: entry.ID, StoredAt: time.Now(), IsCommitted: entry.IsCommitted}
+		replica := Replica{ID: entry.ID, StoredAt: storedAt, IsCommitted: entry.IsCommitted}
 		table.groups[group], table.added = append(table.groups[group], replica), append(table.added, replica)
 		table.onAdd.Fire()
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/clock"
-	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -82,7 +81,7 @@ func Open(options Options) (*Store, error) {
 	if local.Sequences, err = openSequenceTable(options.Blobs); err != nil {
 		return nil, err
 	}
-	local.replicas = &replicaTable{store: options.Blobs, onAdd: wait.NewTrigger()}
+	local.replicas = newReplicaTable(options.Blobs)
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func TestTombstoneThatOutlastsItsCallUpdatesReplicaTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, replica := stalledStore{memorystore.New(memorystore.Options{}), make(chan struct{})}, storetest.NewRecord(0, blobstore.KindReplica, 10)
 		storetest.PutRecords(t, store.Store, replica)
-		local := &Store{Options: Options{Blobs: store, Network: peer.NewNetwork(t.Context(), 0, fixedMap{}, nil)}, replicas: &replicaTable{store: store}, drops: &dropFence{}}
+		local := &Store{Options: Options{Blobs: store, Network: peer.NewNetwork(t.Context(), 0, fixedMap{}, nil)}, replicas: newReplicaTable(store), drops: &dropFence{}}
 		local.uploads = newUploadTable()
 		storetest.ExpectError(t, local.replicas.reload(), nil)
 		if err := local.putMarkers([]videoid.ID{replica.ID}, blobstore.KindTombstone)[0]; !errors.Is(err, wire.ErrDiskStalled) || !local.HasReplica(replica.ID) {
