@@ -177,6 +177,9 @@ func explainFailureReason(reason string) (cause, firstStep string) {
 			"If an import is running, wait for it. Otherwise start any stopped nodes, or import those videos from an export."
 	case wire.StatusDiskFull.String():
 		return "the holders' disks are full", freeSpaceStep
+	case wire.StatusOutOfResources.String():
+		return "the holders have reached their limit of open files or of memory",
+			"Raise RLIMIT_NOFILE (LimitNOFILE in systemd) or free memory on the nodes that the 503 responses name. Their disks are healthy."
 	}
 	return "too few holders are available (reason=" + reason + ")",
 		"Bring back any unreachable nodes, links and failed volumes. The body of each 503 response has the details."

@@ -20,6 +20,8 @@ func translateError(err error) error {
 		return fmt.Errorf("%w: %w", wire.ErrDiskFull, err)
 	case errors.Is(err, blobstore.ErrStalled):
 		return fmt.Errorf("%w: %w", wire.ErrDiskStalled, err)
+	case errors.Is(err, blobstore.ErrOutOfResources):
+		return fmt.Errorf("%w: %w", wire.ErrOutOfResources, err)
 	case errors.Is(err, blobstore.ErrUnavailable):
 		return fmt.Errorf("%w: %w", wire.ErrDiskFailed, err)
 	}

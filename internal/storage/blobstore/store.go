@@ -41,6 +41,8 @@ var (
 	ErrFull = errors.New("storage is full")
 	// ErrUnavailable reports a failed volume or a closed store.
 	ErrUnavailable = errors.New("storage is unavailable")
+	// ErrOutOfResources accompanies ErrUnavailable if the volume is healthy, and the process lacks descriptors or memory.
+	ErrOutOfResources = errors.New("out of file descriptors or memory")
 	// ErrStalled reports a volume whose disk does not answer. It keeps its records, and recovers by itself.
 	ErrStalled = fmt.Errorf("disk is stalled: %w", ErrUnavailable)
 	// ErrInvalid reports a malformed argument, such as a range beyond the payload.

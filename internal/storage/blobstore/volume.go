@@ -117,7 +117,7 @@ func (volume *volume) handleError(err error) error {
 		volume.releaseBallast()
 		return fmt.Errorf("directory=%q: %w: %w", volume.path, ErrFull, err)
 	case isOutOfResources(err):
-		return fmt.Errorf("directory=%q: %w: %w", volume.path, ErrUnavailable, err)
+		return fmt.Errorf("directory=%q: %w: %w: %w", volume.path, ErrUnavailable, ErrOutOfResources, err)
 	default:
 		return volume.markFailed(err)
 	}

@@ -52,6 +52,8 @@ const (
 	StatusSuperseded
 	// StatusTooManyPins means that the node's pin table is full, and has no record that it may evict.
 	StatusTooManyPins
+	// StatusOutOfResources means that the operating system refused a file descriptor or memory. The disk is healthy.
+	StatusOutOfResources
 
 	statusCount
 )
@@ -68,6 +70,7 @@ var (
 	ErrDiskFull         = errors.New("the disk is full")
 	ErrDiskFailed       = errors.New("the disk has failed")
 	ErrDiskStalled      = errors.New("the disk is stalled")
+	ErrOutOfResources   = errors.New("the node has reached its limit of open files (RLIMIT_NOFILE) or of memory")
 	ErrUnreachable      = errors.New("the node is unreachable")
 	ErrStalled          = errors.New("the node or its disk is stalled")
 	ErrCorrupt          = errors.New("the holder's bytes failed verification")
@@ -105,6 +108,7 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusStripeNotDurable: {"stripe_not_durable", ErrStripeNotDurable},
 		StatusSuperseded:       {"superseded", ErrSuperseded},
 		StatusTooManyPins:      {"too_many_pins", ErrTooManyPins},
+		StatusOutOfResources:   {"out_of_resources", ErrOutOfResources},
 	}
 }
 

@@ -41,6 +41,8 @@ func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
 		return fmt.Errorf("write staged replica: %w: offset=%d length=%d", blobstore.ErrInvalid, offset, len(data))
 	case maxBytes > 0 && offset+int64(len(data)) > maxBytes:
 		return blobstore.ErrFull
+	case staged.store.isStagingStalled.Load():
+		return blobstore.ErrStalled
 	case len(data) > 0:
 		staged.pieces[offset] = slices.Clone(data)
 	}
@@ -59,6 +61,9 @@ func (staged *stagedReplica) ReadChunk(offset int64) ([]byte, error) {
 
 // LimitStagedBytes makes each write beyond maxBytes of a staged replica fail with blobstore.ErrFull. 0 removes the limit.
 func (store *Store) LimitStagedBytes(maxBytes int64) { store.maxStagedBytes.Store(maxBytes) }
+
+// SetStagingStalled makes every write of a staged replica fail with blobstore.ErrStalled while isStalled is true.
+func (store *Store) SetStagingStalled(isStalled bool) { store.isStagingStalled.Store(isStalled) }
 
 // Commit implements blobstore.Staged.
 func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {

@@ -39,7 +39,8 @@ type Options struct {
 
 // Store implements blobstore.Store.
 type Store struct {
-	maxStagedBytes atomic.Int64
+	maxStagedBytes   atomic.Int64
+	isStagingStalled atomic.Bool
 
 	options Options
 	buffers buffer.Pool
