@@ -52,8 +52,7 @@ func (b *objectBackend) describeRequest(request *fasthttp.RequestCtx) *access.Re
 }
 
 func isBucketListing(request *fasthttp.RequestCtx) bool {
-	bucketName, _ := splitPath(string(request.URI().PathOriginal()))
-	return bucketName == ""
+	return len(bytes.Trim(request.URI().PathOriginal(), "/")) == 0
 }
 
 func findParameter(query *fasthttp.Args, name string) *string {
