@@ -102,6 +102,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 
 - [The S3 protocol on versitygw](s3-protocol.md)
 - [Deciding that an S3 body is whole](s3-whole-bodies.md)
+- [Who evaluates a bucket policy](s3-policies.md)
 - [The speed of the S3 gateway](s3-speed.md)
 - [Committing names: the journal before the tables](s3-index-commit.md)
 - [Failover of the S3 index's database](s3-index-failover.md)
