@@ -3,6 +3,7 @@ package upload
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -43,6 +44,9 @@ func (transfer *transfer) applyEvent(event func(now time.Time)) {
 	}
 	for slot := range due.renew.All() {
 		transfer.renewLease(slot, hasFirstChunk.Has(slot))
+	}
+	for slot := range due.check.All() {
+		transfer.startDiskCheck(slot, func(outcome) {})
 	}
 	for slot := range due.free.All() {
 		transfer.sendCancel(transfer.getNode(slot))
@@ -150,6 +154,12 @@ func (transfer *transfer) getFailures() peer.Failures {
 	transfer.mutex.Lock()
 	defer transfer.mutex.Unlock()
 	return maps.Clone(transfer.machine.failures)
+}
+
+func (transfer *transfer) getReceivers() []clustermap.NodeIndex {
+	transfer.mutex.Lock()
+	defer transfer.mutex.Unlock()
+	return slices.Clone(transfer.machine.receivers)
 }
 
 func (transfer *transfer) hasParkedTargets() bool {

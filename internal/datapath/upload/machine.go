@@ -30,6 +30,8 @@ type machine struct {
 	candidates [clustermap.RegionCount][clustermap.CandidateCount]candidate
 	failures   peer.Failures
 	actions    actions
+	// receivers holds the node of every attempt, under any version of the group.
+	receivers []clustermap.NodeIndex
 
 	// active holds the targets that stage chunks: they have failed no step, and have not answered their seal.
 	active clustermap.SlotSet
@@ -86,6 +88,7 @@ type actions struct {
 	seal    clustermap.SlotSet
 	replace clustermap.SlotSet     // These get the whole video, or fetch it from one of sources.
 	renew   clustermap.SlotSet     // The leases of these are due.
+	check   clustermap.SlotSet     // The stalled disks of these may have recovered.
 	free    clustermap.SlotSet     // These may free their chunks.
 	stalled []clustermap.NodeIndex // Later operations should avoid these.
 	dropped []outcome              // The targets that have failed.
@@ -113,6 +116,7 @@ func (machine *machine) countAttempts(slots clustermap.SlotSet) {
 		attempted := machine.getCandidate(slot)
 		attempted.node = machine.getHolder(slot)
 		attempted.attemptCount++
+		machine.receivers = append(machine.receivers, attempted.node)
 	}
 }
 
@@ -184,7 +188,21 @@ func (machine *machine) recordStatus(received outcome) {
 	}
 }
 
-// parkTargets ends phaseStaging with a failure.
+// handleDiskCheck makes a candidate whose stall has ended writable again. From phaseStoring on, a stall is final, which
+// keeps a refusal timely.
+func (machine *machine) handleDiskCheck(received outcome) {
+	if received.status == wire.StatusOK && machine.phase < phaseStoring {
+		forgetStall(machine.failures, machine.getHolder(received.slot))
+	}
+}
+
+func forgetStall(failures peer.Failures, node clustermap.NodeIndex) {
+	if failures[node] == wire.StatusDiskStalled {
+		delete(failures, node)
+	}
+}
+
+// parkTargets ends the transfer with a failure before phaseStoring.
 func (machine *machine) parkTargets() {
 	machine.phase = phaseFailed
 	machine.parked |= machine.active

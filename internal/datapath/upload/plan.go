@@ -64,7 +64,8 @@ func chooseSource(clusterMap *clustermap.Map, sources []clustermap.NodeIndex, re
 	return chosen
 }
 
-// isPermanent reports whether another attempt on the same node would end with the same status.
+// isPermanent reports whether another attempt on the same node would end with the same status. A stall counts until
+// handleDiskCheck finds that it has ended.
 func isPermanent(status wire.Status) bool {
 	return status == wire.StatusDiskFull || status == wire.StatusDiskFailed || status == wire.StatusDiskStalled || status == wire.StatusDeleted
 }

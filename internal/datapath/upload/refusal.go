@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -47,7 +48,10 @@ func (transfer *transfer) checkCandidates() error {
 			return nil
 		}
 		if time.Since(startedAt) >= timeout {
-			transfer.applyEvent(func(time.Time) { transfer.machine.failures = failures })
+			transfer.applyEvent(func(time.Time) {
+				transfer.machine.failures = failures
+				transfer.machine.parkTargets() // A successor may need their chunks.
+			})
 			return transfer.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
 		}
 	}
@@ -67,7 +71,7 @@ func (transfer *transfer) pingCandidates() (failures peer.Failures, isDurable bo
 	outcomes := make(chan outcome, expected.Count())
 	askSlots := func(slots clustermap.SlotSet) {
 		for slot := range (slots &^ asked).All() {
-			transfer.startDiskCheck(slot, outcomes)
+			transfer.startDiskCheck(slot, func(received outcome) { outcomes <- received })
 		}
 		asked |= slots
 	}
@@ -84,6 +88,7 @@ func (transfer *transfer) pingCandidates() (failures peer.Failures, isDurable bo
 		case received := <-outcomes:
 			if received.status == wire.StatusOK {
 				answered = answered.With(received.slot)
+				forgetStall(failures, transfer.getNode(received.slot))
 			} else {
 				expected = expected.Without(received.slot)
 				failures.SetStatus(transfer.getNode(received.slot), received.status)
@@ -94,33 +99,64 @@ func (transfer *transfer) pingCandidates() (failures peer.Failures, isDurable bo
 	return failures, transfer.isDurable(answered)
 }
 
-func (chosen destination) startDiskCheck(slot int, outcomes chan<- outcome) {
+// startDiskCheck asks the holder of slot whether it has a writable volume, and gives the answer to the machine and then
+// to handleOutcome.
+func (transfer *transfer) startDiskCheck(slot int, handleOutcome func(outcome)) {
 	request, options := &wire.PingRequest{ChecksDisks: true}, peer.Options{Timeout: minWriteTimeout}
-	peer.Start(chosen.view, chosen.getNode(slot), wire.Ping, request, options, func(response *wire.PingResponse, err error) {
+	peer.Start(transfer.view, transfer.getNode(slot), wire.Ping, request, options, func(response *wire.PingResponse, err error) {
+		received := outcome{slot: slot}
 		if err != nil {
-			outcomes <- outcome{slot, peer.GetCallStatus(err)}
+			received.status = peer.GetCallStatus(err)
 		} else {
-			outcomes <- outcome{slot, response.DiskStatus}
+			received.status = response.DiskStatus
 		}
+		transfer.applyEvent(func(time.Time) { transfer.machine.handleDiskCheck(received) })
+		handleOutcome(received)
 	})
 }
 
-// confirmRefusal reports whether the candidates that store the tombstone of id by deadline are durable. A candidate
-// whose disk is too full for a tombstone counts too, because it had no space for the video.
-func confirmRefusal(view peer.View, id videoid.ID, deadline time.Time) bool {
+// confirmRefusal reports whether, by deadline, the candidates that store the tombstone of id are durable. Full disks can
+// prevent that. It then suffices that no node which was sent the ID can have the video: each has the tombstone, or is
+// too full for one and has no bytes of the video.
+func confirmRefusal(view peer.View, id videoid.ID, receivers []clustermap.NodeIndex, deadline time.Time) bool {
 	// abortUpload has already waited abortWaitTimeout, and a second such wait could exceed the 5 s of a refusal.
 	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(deadline), abortWaitTimeout/2))
 	defer cancel()
-	confirmed, expected := clustermap.SlotSet(0), view.GetCandidateSlots(id.GetGroup())
-	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: minWriteTimeout}) {
-		if status == wire.StatusOK || status == wire.StatusDiskFull {
-			confirmed = confirmed.With(target.Slot)
-		} else {
+	group, options := id.GetGroup(), peer.Options{Timeout: minWriteTimeout}
+	var stored, full clustermap.SlotSet
+	expected := view.GetCandidateSlots(group)
+	unconfirmed := map[clustermap.NodeIndex]bool{}
+	for _, node := range receivers {
+		unconfirmed[node] = true
+	}
+	fullNodes := map[clustermap.NodeIndex]*wire.IDList{}
+	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, options) {
+		switch node := view.GetNode(group, target.Slot); {
+		case status == wire.StatusOK:
+			stored = stored.With(target.Slot)
+			delete(unconfirmed, node)
+		case status != wire.StatusDiskFull:
 			expected = expected.Without(target.Slot)
+		default:
+			full = full.With(target.Slot)
+			if unconfirmed[node] {
+				fullNodes[node] = &wire.IDList{IDs: []videoid.ID{id}}
+			}
 		}
-		if view.AreReplicasDurable(id.GetGroup(), confirmed) || !view.AreReplicasDurable(id.GetGroup(), expected) {
-			break
+		if view.AreReplicasDurable(group, stored) {
+			return true
+		}
+		if !view.AreReplicasDurable(group, expected) {
+			return false
+		}
+		if !view.AreReplicasDurable(group, expected&^full) && len(fullNodes) == len(unconfirmed) {
+			break // No further answer can change the result.
 		}
 	}
-	return view.AreReplicasDurable(id.GetGroup(), confirmed)
+	for reply := range peer.Broadcast(ctx, view, wire.FindBytes, fullNodes, options) {
+		if reply.Err == nil && slices.Equal(reply.Response.Statuses, []wire.Status{wire.StatusMissing}) {
+			delete(unconfirmed, reply.Node)
+		}
+	}
+	return len(unconfirmed) == 0
 }

@@ -37,6 +37,9 @@ func (machine *machine) handlePoll(current conditions) {
 	if current.now.Sub(machine.renewedAt) >= renewalInterval {
 		machine.actions.renew = machine.active | machine.parked
 		machine.renewedAt = current.now
+		if machine.phase == phaseStaging {
+			machine.actions.check = machine.findSlots(wire.StatusDiskStalled)
+		}
 	}
 	var skippable, lateAfterQuorum clustermap.SlotSet
 	for _, progress := range machine.appends {

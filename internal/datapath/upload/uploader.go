@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -106,9 +107,13 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	}
 	var id videoid.ID
 	var undeletedIDs, retainedIDs []videoid.ID
+	receiversByID := map[videoid.ID][]clustermap.NodeIndex{}
 	err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
-		switch id, err = current.publishVideo(ctx, mediaType); {
-		case err == nil || id == videoid.ID{}:
+		if id, err = current.publishVideo(ctx, mediaType); err == nil || id == (videoid.ID{}) {
+			return err
+		}
+		receiversByID[id] = current.getReceivers()
+		switch {
 		case current.hasParkedTargets(): // A tombstone would free the chunks that a successor reads.
 			retainedIDs = append(retainedIDs, id)
 		case !uploader.aborts.abortUpload(id):
@@ -121,7 +126,7 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 		return id, nil
 	}
 	for _, undeletedID := range undeletedIDs {
-		if !confirmRefusal(uploader.Network.GetView(), undeletedID, source.readAt.Add(maxRefusalDelay)) {
+		if !confirmRefusal(uploader.Network.GetView(), undeletedID, receiversByID[undeletedID], source.readAt.Add(maxRefusalDelay)) {
 			return videoid.ID{}, fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 		}
 	}
