@@ -162,9 +162,6 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	}
 	node.Gate.StartPacing(options.GetSchedulingDelay)
 	pacer := admission.NewPacer(admission.ClassBackground, options.GetSchedulingDelay)
-	replicator := replicate.NewReplicator(replicate.Options{
-		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Logger: options.Logger, Registerer: options.Registerer,
-	})
 	node.Pins = pinstore.Open(pinstore.Options{
 		Network: network, Local: node.Local, Clock: options.Clock, HalfLife: options.HalfLife, Logger: options.Logger,
 	})
@@ -172,6 +169,10 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Network: network, Local: node.Local, Pins: node.Pins, Logger: options.Logger,
 		HalfLife: options.HalfLife, BatchLeadTime: demotion.GetBatchLeadTime(options.HalfLife),
 		MaxStorageRatio: options.MaxStorageRatio,
+	})
+	replicator := replicate.NewReplicator(replicate.Options{
+		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Logger: options.Logger, Registerer: options.Registerer,
+		IsDemotedSince: node.Pins.IsDemotedSince, RepeatDemotion: node.Heat.RepeatDemotion,
 	})
 	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{
 		Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Replicator: replicator, Failures: node.failures,

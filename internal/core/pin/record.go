@@ -8,6 +8,7 @@ package pin
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -25,6 +26,14 @@ type Entry struct {
 
 // IsDemotion reports whether the request ends the pin and resets the heat.
 func (entry Entry) IsDemotion() bool { return entry.Version != 0 && entry.UntilUnixMillis == 0 }
+
+// GetDemotionVersion returns the highest version of a demotion that is no later than the entry. A demotion wins a tie.
+func (entry Entry) GetDemotionVersion() int64 {
+	if entry.IsDemotion() {
+		return entry.Version
+	}
+	return entry.Version - 1
+}
 
 // IsActive reports whether the entry pins its video at now.
 func (entry Entry) IsActive(now time.Time) bool { return now.UnixMilli() < entry.UntilUnixMillis }
@@ -89,6 +98,11 @@ func (record Record) GetHighestVersion() (version int64) {
 		version = max(version, entry.Version)
 	}
 	return version
+}
+
+// HasActivePin reports whether the record pins its video in any region at now.
+func (record Record) HasActivePin(now time.Time) bool {
+	return slices.ContainsFunc(record.Regions[:], func(entry Entry) bool { return entry.IsActive(now) })
 }
 
 // IsEvictable reports whether the record neither pins its video nor supersedes a pin that has yet to end.

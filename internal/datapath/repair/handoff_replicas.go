@@ -108,9 +108,9 @@ func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 		var batch []videoid.ID
 		batch, ids = cutHandoffBatch(handoff, blobstore.KindReplica, ids, func(id videoid.ID) videoid.ID { return id })
 		stored := make([]clustermap.SlotSet, len(batch))
-		request := wire.RestoreRequest{IDs: batch, Source: view.Self, IsPromotion: true}
+		request := wire.RestoreRequest{IDs: batch, Source: view.Self, IsPromotion: true, DemotionVersions: handoff.Pins.GetDemotionVersions(batch...)}
 		for target, status := range peer.RestoreReplicas(ctx, view, required, request, replicate.GetBulkOptions()) {
-			if status == wire.StatusOK {
+			if status == wire.StatusOK || status == wire.StatusSuperseded { // This node has missed a demotion.
 				stored[target.Index] = stored[target.Index].With(target.Slot)
 			}
 		}

@@ -46,12 +46,15 @@ type Resolver interface {
 
 // Options are the dependencies of a Replicator.
 type Options struct {
-	Network    *peer.Network
-	Local      *localstore.Store
-	Reader     Reader
-	Resolver   Resolver
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Network  *peer.Network
+	Local    *localstore.Store
+	Reader   Reader
+	Resolver Resolver
+	// IsDemotedSince is pinstore.Store.IsDemotedSince, and RepeatDemotion is heattracker.Tracker.RepeatDemotion.
+	IsDemotedSince func(id videoid.ID, demotionVersion int64) bool
+	RepeatDemotion func(videoid.ID)
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Replicator copies and encodes videos from verified bytes.

@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// reconnectTimeout is how much later than this node another may reach the other regions after a cut.
 	reconnectTimeout    = 2 * time.Second
 	reconnectRetryDelay = 250 * time.Millisecond
+	// unknownDemotionVersion stands for a request without DemotionVersions, which no demotion supersedes.
+	unknownDemotionVersion = math.MaxInt64
 )
 
 func (replicator *Replicator) handleRestore(
@@ -48,16 +51,20 @@ func (replicator *Replicator) handleRestore(
 
 // RestoreReplicas makes this node hold a verified replica of each video, and returns one error per video.
 // Unless it is a promotion, it refuses a committed video with wire.ErrCommitted: otherwise repair
-// and release would undo each other.
+// and release would undo each other. It refuses a promotion that precedes a demotion with wire.ErrSuperseded.
 func (replicator *Replicator) RestoreReplicas(ctx context.Context, request *wire.RestoreRequest) []error {
 	errs := make([]error, len(request.IDs))
 	var restores errgroup.Group
 	restores.SetLimit(maxConcurrentRestores)
 	for index, id := range request.IDs {
+		demotionVersion := int64(unknownDemotionVersion)
+		if index < len(request.DemotionVersions) {
+			demotionVersion = request.DemotionVersions[index]
+		}
 		restores.Go(func() error {
 			errs[index] = replicator.selectLimit(request).runPending(ctx, func() error {
-				_, err, _ := replicator.restores.Do(fmt.Sprint(request.IsPromotion, id), func() (any, error) {
-					return nil, replicator.restoreVideo(ctx, id, request)
+				_, err, _ := replicator.restores.Do(fmt.Sprint(request.IsPromotion, demotionVersion, id), func() (any, error) {
+					return nil, replicator.restoreVideo(ctx, id, demotionVersion, request)
 				})
 				return err
 			})
@@ -68,14 +75,19 @@ func (replicator *Replicator) RestoreReplicas(ctx context.Context, request *wire
 	return errs
 }
 
-func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, request *wire.RestoreRequest) error {
+func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, demotionVersion int64, request *wire.RestoreRequest) error {
 	refusesCommitted := !request.IsPromotion
+	isSuperseded := func() bool {
+		return demotionVersion != unknownDemotionVersion && replicator.IsDemotedSince(id, demotionVersion)
+	}
 	entry, err := replicator.Local.GetEntry(id)
 	switch {
 	case err != nil:
 		return err
 	case refusesCommitted && entry.IsCommitted:
 		return wire.ErrCommitted
+	case isSuperseded():
+		return wire.ErrSuperseded
 	case entry.HasReplica && (request.IsPromotion || replicator.Local.VerifyReplica(id) == nil):
 		return nil
 	}
@@ -83,6 +95,9 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 		replicator.restoreOnFirstPrimary(ctx, replicator.Network.GetView(), id, request.Source)
 	}
 	fetch := func(chunkRange wire.ChunkRange) (localstore.Span, error) {
+		if isSuperseded() {
+			return localstore.Span{}, wire.ErrSuperseded
+		}
 		if request.IsPromotion {
 			// Through the resolver, so that the promotion shares the readers' rebuild.
 			return replicator.Reader.FetchSharedRange(ctx, chunkRange)
@@ -98,7 +113,15 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 		if refusesCommitted {
 			return replicator.Local.WriteUnlessCommitted(id, write)
 		}
-		return write()
+		if isSuperseded() {
+			return wire.ErrSuperseded
+		}
+		err := write()
+		if err == nil && isSuperseded() { // The demotion has overtaken the write, so the replica would count as later.
+			replicator.RepeatDemotion(id)
+			return wire.ErrSuperseded
+		}
+		return err
 	}
 	err = replicator.selectLimit(request).runCopying(ctx, id, func() error { return replicator.copyVideo(id, fetch, runWrite) })
 	if err != nil {

@@ -80,7 +80,8 @@ func RestoreReplicas(ctx context.Context, view View, slots clustermap.SlotSet, r
 	return Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
 		Method: wire.Restore, IDs: request.IDs, GetSlots: SelectEach(slots), GetResults: GetStatuses,
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.RestoreRequest {
-			return &wire.RestoreRequest{IDs: ids, Source: request.Source, IsPromotion: request.IsPromotion}
+			// Each holder gets every video, in the order of the request.
+			return &wire.RestoreRequest{IDs: ids, Source: request.Source, IsPromotion: request.IsPromotion, DemotionVersions: request.DemotionVersions}
 		},
 	}.Scatter(ctx, view, options)
 }

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,16 +15,24 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *DemandRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, z.Pins)
 	o = msgp.AppendBytes(o, z.Heat)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
-	for za0001 := range z.Digests {
+	for za0002 := range z.Digests {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Digests[za0001].Group)
-		o = msgp.AppendUint64(o, z.Digests[za0001].Sum)
+		o = msgp.AppendUint32(o, z.Digests[za0002].Group)
+		o = msgp.AppendUint64(o, z.Digests[za0002].Sum)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+	for za0003 := range z.IDs {
+		o = msgp.AppendBytes(o, (z.IDs[za0003])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DemotionVersions)))
+	for za0005 := range z.DemotionVersions {
+		o = msgp.AppendInt64(o, z.DemotionVersions[za0005])
 	}
 	return
 }
@@ -100,25 +109,25 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Digests = make([]PinDigest, zb0004)
 		}
-		for za0001 := range z.Digests {
+		for za0002 := range z.Digests {
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Digests", za0001)
+				err = msgp.WrapError(err, "Digests", za0002)
 				return
 			}
 			for zb0005 > 0 {
-				z.Digests[za0001].Group, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Digests[za0002].Group, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Digests", za0001, "Group")
+					err = msgp.WrapError(err, "Digests", za0002, "Group")
 					return
 				}
 				if zb0005--; zb0005 == 0 {
 					break
 				}
-				z.Digests[za0001].Sum, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Digests[za0002].Sum, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Digests", za0001, "Sum")
+					err = msgp.WrapError(err, "Digests", za0002, "Sum")
 					return
 				}
 				if zb0005--; zb0005 == 0 {
@@ -131,6 +140,56 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		if zb0006 > z9b8f99a6limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IDs) >= int(zb0006) {
+			z.IDs = (z.IDs)[:zb0006]
+		} else {
+			z.IDs = make([]videoid.ID, zb0006)
+		}
+		for za0003 := range z.IDs {
+			bts, err = msgp.ReadExactBytes(bts, (z.IDs[za0003])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "IDs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DemotionVersions")
+			return
+		}
+		if zb0007 > z9b8f99a6limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DemotionVersions) >= int(zb0007) {
+			z.DemotionVersions = (z.DemotionVersions)[:zb0007]
+		} else {
+			z.DemotionVersions = make([]int64, zb0007)
+		}
+		for za0005 := range z.DemotionVersions {
+			z.DemotionVersions[za0005], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DemotionVersions", za0005)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -150,7 +209,7 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DemandRequest) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Pins) + msgp.BytesPrefixSize + len(z.Heat) + msgp.ArrayHeaderSize + (len(z.Digests) * (11 + msgp.Uint32Size + msgp.Uint64Size))
+	s = 1 + msgp.BytesPrefixSize + len(z.Pins) + msgp.BytesPrefixSize + len(z.Heat) + msgp.ArrayHeaderSize + (len(z.Digests) * (11 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.DemotionVersions) * (msgp.Int64Size))
 	return
 }
 

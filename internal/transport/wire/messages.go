@@ -250,6 +250,9 @@ type RestoreRequest struct {
 	IsPromotion bool                 // Only a promotion adds a replica to a committed video.
 	// EndsWithCall stops the copies once the caller no longer waits. Without it, a copy may outlast the call's timeout.
 	EndsWithCall bool
+	// DemotionVersions has, for each video of a promotion, the highest version of a demotion that precedes the promotion.
+	// A later one supersedes it. Release 0.5.0 sends none.
+	DemotionVersions []int64
 }
 
 // Fragment is the payload of one fragment.

@@ -3781,8 +3781,8 @@ func (z RenewUploadResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0001])[:])
@@ -3790,6 +3790,10 @@ func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt32(o, int32(z.Source))
 	o = msgp.AppendBool(o, z.IsPromotion)
 	o = msgp.AppendBool(o, z.EndsWithCall)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DemotionVersions)))
+	for za0003 := range z.DemotionVersions {
+		o = msgp.AppendInt64(o, z.DemotionVersions[za0003])
+	}
 	return
 }
 
@@ -3855,6 +3859,31 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DemotionVersions")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DemotionVersions) >= int(zb0004) {
+			z.DemotionVersions = (z.DemotionVersions)[:zb0004]
+		} else {
+			z.DemotionVersions = make([]int64, zb0004)
+		}
+		for za0003 := range z.DemotionVersions {
+			z.DemotionVersions[za0003], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DemotionVersions", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3869,7 +3898,7 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.DemotionVersions) * (msgp.Int64Size))
 	return
 }
 

@@ -174,10 +174,9 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 	for _, video := range videos {
 		if !view.AreReplicasDurable(video.id.GetGroup(), video.markers) {
 			coordinator.failVideo(video, view.GetCandidateSlots(video.id.GetGroup()), ErrMarkerNotDurable)
-		} else if coordinator.isForced && video.awaitRecord == nil && slices.ContainsFunc(video.votes, func(vote slotVote) bool { return vote.IsPinned }) {
-			video.err = ErrPinned
 		}
 	}
+	coordinator.excludePinnedVideos(ctx, videos)
 }
 
 func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.CommitResponse, error) {

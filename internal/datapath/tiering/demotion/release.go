@@ -62,6 +62,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
 		}
 	}
+	coordinator.detectUnreportedPins(ctx, videos)
 	var misplaced []wire.VerifiedFragments
 	for index, video := range videos {
 		if !view.IsStripeDurable(video.id.GetGroup(), locationsByVideo[index].Fragments) {
@@ -70,7 +71,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 				coordinator.recordStatus(video, slot, wire.StatusMissing)
 			}
 			coordinator.failVideo(video, view.GetAllSlots(video.id.GetGroup()), wire.ErrStripeNotDurable)
-		} else if len(video.failures) > 0 {
+		} else if len(video.failures) > 0 && video.err == nil {
 			coordinator.failVideo(video, 0, ErrReplicasRemain)
 		}
 		// A holder whose answer is lost may have dropped its replica too.

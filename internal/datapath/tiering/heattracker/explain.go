@@ -32,7 +32,7 @@ func (tracker *Tracker) Explain(ctx context.Context, id videoid.ID) []RegionExpl
 	explanations := []RegionExplanation{}
 	for region := 0; region < clustermap.RegionCount && view.HasGroup(id.GetGroup()); region++ {
 		for slot := range view.GetResponsiveSlots(id.GetGroup(), view.GetRegionCandidates(id.GetGroup(), region)).All() {
-			if explanation, err := fetchExplanation(ctx, view, view.GetNode(id.GetGroup(), slot), id); err == nil {
+			if explanation, err := FetchExplanation(ctx, view, view.GetNode(id.GetGroup(), slot), id); err == nil {
 				explanations = append(explanations, explanation)
 				break
 			}
@@ -41,8 +41,8 @@ func (tracker *Tracker) Explain(ctx context.Context, id videoid.ID) []RegionExpl
 	return explanations
 }
 
-// fetchExplanation returns the account of one node.
-func fetchExplanation(ctx context.Context, view peer.View, node clustermap.NodeIndex, id videoid.ID) (explanation RegionExplanation, err error) {
+// FetchExplanation returns the account of one node.
+func FetchExplanation(ctx context.Context, view peer.View, node clustermap.NodeIndex, id videoid.ID) (explanation RegionExplanation, err error) {
 	document, err := peer.Call(ctx, view, node, wire.Explain, &wire.IDList{IDs: []videoid.ID{id}}, peer.Options{Timeout: explainTimeout})
 	if err == nil {
 		err = json.Unmarshal(document.JSON, &explanation)

@@ -21,12 +21,12 @@ func (tracker *Tracker) handlePinChange(key pin.Key, entry pin.Entry) {
 // also gives each pin of the snapshot a record, because releases up to 0.3.0 store pins nowhere else.
 func (tracker *Tracker) reconcileSnapshot(snapshot policy.SnapshotInfo, now time.Time) {
 	view := tracker.Network.GetView()
-	isNewerDemotion := func(entry pin.Entry) bool {
-		return entry.IsDemotion() && time.Unix(0, entry.Version).After(snapshot.TakenAt)
-	}
-	for _, group := range view.GetNodeGroups(view.Self) {
-		for _, key := range tracker.Pins.SelectKeys(group, isNewerDemotion) {
-			tracker.engine.Reset(policy.Video{Key: key.Hash})
+	for _, group := range tracker.Pins.ListGroups() {
+		for _, key := range tracker.Pins.SelectKeys(group, pin.Entry.IsDemotion) {
+			tracker.resets[key] = heatReset{appliedAt: now} // Also without a replica, which may be on a volume that joins later.
+			if time.Unix(0, tracker.Pins.GetEntry(key).Version).After(snapshot.TakenAt) {
+				tracker.engine.Reset(policy.Video{Key: key.Hash})
+			}
 		}
 	}
 	var replicaKeys []pin.Key
@@ -37,12 +37,8 @@ func (tracker *Tracker) reconcileSnapshot(snapshot policy.SnapshotInfo, now time
 	}
 	var snapshotPins pin.List
 	for _, key := range replicaKeys {
-		until, isInSnapshot := snapshot.Pins[key.Hash]
-		switch entry := tracker.Pins.GetEntry(key); {
-		case entry.IsDemotion():
-			tracker.resets[key] = heatReset{appliedAt: now}
-		case entry == pin.Entry{} && isInSnapshot:
-			entry = pin.Entry{Version: pin.LowestVersion, UntilUnixMillis: until.UnixMilli()}
+		if until, isInSnapshot := snapshot.Pins[key.Hash]; isInSnapshot && tracker.Pins.GetEntry(key) == (pin.Entry{}) {
+			entry := pin.Entry{Version: pin.LowestVersion, UntilUnixMillis: until.UnixMilli()}
 			snapshotPins.Records = append(snapshotPins.Records, pin.NewRecord(key, []int{view.Region}, entry, until))
 		}
 	}

@@ -1,9 +1,13 @@
 package heattracker
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // IsInDemand reports whether a pin or the heat of a video justifies replicas in this region.
@@ -23,10 +27,27 @@ func (tracker *Tracker) EncodeHeat(ids []videoid.ID) (data []byte) {
 	return data
 }
 
-// MergeHeat applies the heat of another node.
-func (tracker *Tracker) MergeHeat(data []byte) error {
+// MergeHeat applies the heat of another node, except that of the videos whose demotion that node has missed.
+func (tracker *Tracker) MergeHeat(request *wire.DemandRequest) error {
+	if len(request.DemotionVersions) != len(request.IDs) {
+		return fmt.Errorf("merge heat: versionCount=%d videoCount=%d", len(request.DemotionVersions), len(request.IDs))
+	}
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	tracker.isChanged = tracker.isChanged || len(data) > 0
-	return tracker.engine.MergeHeat(data, time.Now())
+	now := time.Now()
+	var demotedVideos []policy.Video
+	var ownHeat []byte
+	for index, id := range request.IDs {
+		if tracker.Pins.IsDemotedSince(id, request.DemotionVersions[index]) {
+			video := tracker.describeVideo(id)
+			demotedVideos = append(demotedVideos, video)
+			ownHeat = tracker.engine.AppendHeat(ownHeat, video, now)
+		}
+	}
+	tracker.isChanged = tracker.isChanged || len(request.Heat) > 0
+	err := tracker.engine.MergeHeat(request.Heat, now)
+	for _, video := range demotedVideos {
+		tracker.engine.Reset(video)
+	}
+	return errors.Join(err, tracker.engine.MergeHeat(ownHeat, now))
 }

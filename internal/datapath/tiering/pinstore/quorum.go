@@ -97,6 +97,25 @@ func (store *Store) WriteRequest(ctx context.Context, request Request) []Outcome
 	return outcomes
 }
 
+// ReadPins returns the record that a read quorum has of each video. It writes a record without an active pin back to the
+// candidates, so that one which has missed the demotion no longer keeps its replica for the ended pin.
+func (store *Store) ReadPins(ctx context.Context, ids []videoid.ID) []Outcome {
+	errs := make([]error, len(ids))
+	records, _ := store.readRecords(ctx, ids, newClockSamples(store.Clock), errs)
+	outcomes := make([]Outcome, len(ids))
+	var endedIDs []videoid.ID
+	var endedOutcomes []Outcome
+	for index, record := range records {
+		outcomes[index] = Outcome{Record: record, Err: errs[index]}
+		if errs[index] == nil && record != (pin.Record{}) && !record.HasActivePin(time.Now()) {
+			endedIDs = append(endedIDs, ids[index])
+			endedOutcomes = append(endedOutcomes, outcomes[index])
+		}
+	}
+	store.RepeatWrites(ctx, endedIDs, endedOutcomes) // A candidate that misses this refuses its release, which reports it.
+	return outcomes
+}
+
 // RepeatWrites writes the record of outcomes[index] for ids[index] again, and returns nil for each that is now durable.
 // The records keep their versions, so they supersede no later request.
 func (store *Store) RepeatWrites(ctx context.Context, ids []videoid.ID, outcomes []Outcome) []error {

@@ -109,12 +109,33 @@ func (store *Store) IsPinned(id videoid.ID) bool {
 
 // IsPinnedInAnyRegion reports whether this node knows of a pin of a video.
 func (store *Store) IsPinnedInAnyRegion(id videoid.ID) bool {
-	entries := store.GetRecord(pin.GetKey(id)).Regions
-	return slices.ContainsFunc(entries[:], func(entry pin.Entry) bool { return entry.IsActive(time.Now()) })
+	return store.GetRecord(pin.GetKey(id)).HasActivePin(time.Now())
 }
 
 // IsDemoted reports whether the latest request for a video in this node's region is a demotion.
 func (store *Store) IsDemoted(id videoid.ID) bool { return store.GetEntry(pin.GetKey(id)).IsDemotion() }
+
+// GetDemotionVersions returns the wire.RestoreRequest.DemotionVersions of a promotion that this node decides now.
+func (store *Store) GetDemotionVersions(ids ...videoid.ID) []int64 {
+	versions := make([]int64, len(ids))
+	for index, id := range ids {
+		versions[index] = store.GetEntry(pin.GetKey(id)).GetDemotionVersion()
+	}
+	return versions
+}
+
+// IsDemotedSince reports whether the latest request for a video in this node's region is a demotion above demotionVersion.
+func (store *Store) IsDemotedSince(id videoid.ID, demotionVersion int64) bool {
+	entry := store.GetEntry(pin.GetKey(id))
+	return entry.IsDemotion() && entry.Version > demotionVersion
+}
+
+// ListGroups returns the groups of which this node has records.
+func (store *Store) ListGroups() []uint32 {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return store.table.ListGroups()
+}
 
 // SelectKeys returns the videos of a group whose entries of this node's region satisfy isSelected.
 func (store *Store) SelectKeys(group uint32, isSelected func(pin.Entry) bool) (keys []pin.Key) {

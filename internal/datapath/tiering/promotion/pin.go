@@ -3,17 +3,28 @@ package promotion
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// maxRetryRoundCount bounds the rounds that repeat a call after a transient failure and pinRetryDelay. Later
+	// rounds only replace the candidates that have failed.
+	maxRetryRoundCount = 8
+	maxPinRoundCount   = maxRetryRoundCount + clustermap.CandidateCount - 1
+	pinRetryDelay      = 250 * time.Millisecond
 )
 
 // PinError reports the regions in which a video did not get its replicas, and those in which it did.
@@ -53,39 +64,90 @@ func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []i
 	return errs
 }
 
-// createReplicas has the primaries of regions fetch each video whose write has succeeded.
+// createReplicas has two candidates in each of regions fetch each video whose write has succeeded. Those are the primaries,
+// unless one fails. It follows the changes of the map.
 func (promoter *Promoter) createReplicas(ctx context.Context, ids []videoid.ID, regions []int, writes []pinstore.Outcome) []error {
-	view := promoter.Network.GetView()
-	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
-		Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
-		GetSlots: func(index int) (slots clustermap.SlotSet) {
-			if writes[index].Err != nil {
-				return 0
-			}
-			for _, region := range regions {
-				slots |= selectPrimaries(view, ids[index].GetGroup(), region)
-			}
-			return slots
-		},
-		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.PinRequest {
-			return &wire.PinRequest{IDs: ids, List: pinstore.EncodeOutcomes(writes, targets)}
-		},
+	errs := make([]error, len(ids))
+	answersByVideo := make([]pinAnswers, len(ids))
+	for index := range ids {
+		errs[index] = cmp.Or(writes[index].Err, wire.ErrFailed)
+		answersByVideo[index] = pinAnswers{}
 	}
-	outcomes := make([][clustermap.RegionCount]regionOutcome, len(ids))
 	options := replicate.GetBulkOptions()
 	options.WaitsUntilDown = true // Every answer is needed, and the promotion itself can make a node unresponsive.
-	for target, status := range batch.Scatter(ctx, view, options) {
-		if outcome := &outcomes[target.Index][view.GetSlotRegion(ids[target.Index].GetGroup(), target.Slot)]; status == wire.StatusOK {
+	for round := range maxPinRoundCount {
+		view := promoter.Network.GetView()
+		slotsByVideo := make([]clustermap.SlotSet, len(ids))
+		isPending := func(index int) bool { return writes[index].Err == nil && errs[index] != nil }
+		for index, id := range ids {
+			if isPending(index) {
+				slotsByVideo[index] = answersByVideo[index].selectNextSlots(view, id.GetGroup(), regions, round < maxRetryRoundCount)
+			}
+		}
+		batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
+			Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
+			GetSlots: func(index int) clustermap.SlotSet { return slotsByVideo[index] },
+			BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.PinRequest {
+				return &wire.PinRequest{IDs: ids, List: pinstore.EncodeOutcomes(writes, targets)}
+			},
+		}
+		var hasFailed, needsDelay bool
+		for target, status := range batch.Scatter(ctx, view, options) {
+			answersByVideo[target.Index][view.GetNode(ids[target.Index].GetGroup(), target.Slot)] = status
+			hasFailed = hasFailed || status != wire.StatusOK
+			needsDelay = needsDelay || isTransient(status)
+		}
+		for index, id := range ids {
+			if isPending(index) {
+				errs[index] = combineOutcomes(view.Map, regions, answersByVideo[index].countReplicas(view, id.GetGroup()))
+			}
+		}
+		if !hasFailed || ctx.Err() != nil || needsDelay && !wait.Sleep(ctx, pinRetryDelay) {
+			break
+		}
+	}
+	return errs
+}
+
+// pinAnswers holds the latest answer of each node to the wire.Pin calls for one video.
+type pinAnswers map[clustermap.NodeIndex]wire.Status
+
+// isTransient reports whether the same call can succeed once the nodes have installed the same map.
+func isTransient(status wire.Status) bool {
+	return status == wire.StatusStale || status == wire.StatusNotReady
+}
+
+// selectNextSlots returns the candidates to call for the replicas that regions still lack.
+func (answers pinAnswers) selectNextSlots(view peer.View, group uint32, regions []int, retriesCalls bool) (slots clustermap.SlotSet) {
+	for _, region := range regions {
+		var eligible clustermap.SlotSet
+		missingCount := clustermap.PrimaryCount
+		for slot := range view.GetRegionCandidates(group, region).All() {
+			switch status, hasAnswered := answers[view.GetNode(group, slot)]; {
+			case !hasAnswered || retriesCalls && isTransient(status):
+				eligible = eligible.With(slot)
+			case status == wire.StatusOK:
+				missingCount--
+			case status == wire.StatusDeleted || status == wire.StatusSuperseded: // No other candidate may store it either.
+				return 0
+			}
+		}
+		slots |= selectHolders(view, group, eligible, max(missingCount, 0))
+	}
+	return slots
+}
+
+// countReplicas returns the outcome in each region, from the answers of the current candidates.
+func (answers pinAnswers) countReplicas(view peer.View, group uint32) (outcomes [clustermap.RegionCount]regionOutcome) {
+	for slot := range view.GetCandidateSlots(group).All() {
+		outcome := &outcomes[view.GetSlotRegion(group, slot)]
+		if status, hasAnswered := answers[view.GetNode(group, slot)]; status == wire.StatusOK {
 			outcome.replicaCount++
-		} else {
+		} else if hasAnswered {
 			outcome.err = status.GetError()
 		}
 	}
-	errs := make([]error, len(ids))
-	for index := range ids {
-		errs[index] = cmp.Or(writes[index].Err, combineOutcomes(view.Map, regions, outcomes[index]))
-	}
-	return errs
+	return outcomes
 }
 
 // regionOutcome is the result of pinning one video in one region.
@@ -129,19 +191,21 @@ func (promoter *Promoter) restoreReplicas(ctx context.Context, ids []videoid.ID,
 	request := &wire.RestoreRequest{Source: clustermap.NoNode, IsPromotion: true}
 	var indexes []int
 	for index, id := range ids {
-		switch {
+		switch entry := promoter.Pins.GetEntry(pin.GetKey(id)); {
 		case errs[index] != nil:
 			promoter.Failures.RecordFailure(failurelog.Promotion, errs[index])
-		case promoter.Pins.IsDemoted(id):
+		case entry.IsDemotion():
 			errs[index] = wire.ErrSuperseded
 		default:
 			request.IDs = append(request.IDs, id)
+			request.DemotionVersions = append(request.DemotionVersions, entry.GetDemotionVersion())
 			indexes = append(indexes, index)
 		}
 	}
 	for position, err := range promoter.Replicator.RestoreReplicas(ctx, request) {
-		promoter.Failures.RecordFailure(failurelog.Promotion, err)
-		promoter.Heat.RepeatDemotion(request.IDs[position]) // One may have overtaken the copy.
+		if !errors.Is(err, wire.ErrSuperseded) {
+			promoter.Failures.RecordFailure(failurelog.Promotion, err)
+		}
 		errs[indexes[position]] = err
 	}
 }

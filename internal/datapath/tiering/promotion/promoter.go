@@ -108,22 +108,23 @@ func (queue *promotionQueue) wait() {
 func (promoter *Promoter) RecordHeat(entries []wire.Heat) {
 	for _, id := range promoter.Heat.RecordHeat(entries) {
 		if !promoter.Local.HasReplica(id) {
-			promoter.promotions.add(promoter.ctx, id, func() { promoter.promoteVideo(id) })
+			demotionVersions := promoter.Pins.GetDemotionVersions(id) // A demotion may overtake the queue.
+			promoter.promotions.add(promoter.ctx, id, func() { promoter.promoteVideo(id, demotionVersions) })
 		}
 	}
 }
 
 // promoteVideo gives both acting primaries of this region a replica. A failure is retried when the next
 // report arrives.
-func (promoter *Promoter) promoteVideo(id videoid.ID) {
+func (promoter *Promoter) promoteVideo(id videoid.ID, demotionVersions []int64) {
 	view := promoter.Network.GetView()
 	if !view.IsActingPrimary(id.GetGroup()) {
 		return
 	}
-	request := wire.RestoreRequest{IDs: []videoid.ID{id}, Source: clustermap.NoNode, IsPromotion: true}
+	request := wire.RestoreRequest{IDs: []videoid.ID{id}, Source: clustermap.NoNode, IsPromotion: true, DemotionVersions: demotionVersions}
 	var failures peer.Failures
 	for target, status := range peer.RestoreReplicas(promoter.ctx, view, view.GetActingPrimaries(id.GetGroup(), view.Region), request, replicate.GetBulkOptions()) {
-		if status != wire.StatusDeleted {
+		if status != wire.StatusDeleted && status != wire.StatusSuperseded {
 			failures.SetStatus(view.GetNode(id.GetGroup(), target.Slot), status)
 		}
 	}
@@ -132,9 +133,9 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 	}
 }
 
-// selectPrimaries returns the acting primaries of a region. If there are too few, it adds candidates that are unresponsive and
-// not down, because those are usually only busy.
-func selectPrimaries(view peer.View, group uint32, region int) clustermap.SlotSet {
-	slots := view.GetActingPrimaries(group, region)
-	return slots | view.SelectSlots(group, view.GetRegionCandidates(group, region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
+// selectHolders returns the first count of candidates that are responsive, which for all of a region's candidates are its
+// acting primaries. If there are too few, it adds those that are unresponsive and not down, because they are usually only busy.
+func selectHolders(view peer.View, group uint32, candidates clustermap.SlotSet, count int) clustermap.SlotSet {
+	slots := view.SelectSlots(group, candidates, health.Suspect, count)
+	return slots | view.SelectSlots(group, candidates&^slots, health.Unresponsive, count-slots.Count())
 }
