@@ -214,8 +214,8 @@ func TestReleaseReportsPinThatVotesOmit(t *testing.T) {
 	runSimulation(t, settings, func(cluster *cluster) {
 		subject, primary := cluster.createHotVideo(), cluster.getHolder(0)
 		cluster.setInterceptor(func(current step) error {
-			if isRequest(current, wire.Commit, primary) {
-				cluster.storePinEntry(subject, pin.Entry{Version: time.Now().UnixNano(), UntilUnixMillis: 1}, 0, 1, 2)
+			if isRequest(current, wire.Commit) {
+				cluster.storePinEntry(subject, pin.Entry{Version: time.Now().UnixNano(), UntilUnixMillis: 1}, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 			} else if isRequest(current, wire.Release, primary) {
 				cluster.storePinEntry(subject, newPinEntry(0), 0)
 			}
