@@ -158,13 +158,18 @@ func TestCopyOfAnOverwrittenSourceSucceeds(t *testing.T) {
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer isDone.Store(true)
-	for range 4 {
-		writers.Go(func() {
-			for version := 1; !isDone.Load(); version++ {
+	writers.Go(func() {
+		// The overwrites do not wait for each other, or they would end in the batch of the copy, and follow its retry.
+		slots := make(chan struct{}, 64)
+		for version := 1; !isDone.Load(); version++ {
+			slots <- struct{}{}
+			writers.Go(func() {
 				f.expectCode(putSource(version), "")
-			}
-		})
-	}
+				<-slots
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
 	for range 5 {
 		copied, err := f.root.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: new(testBucket), Key: new("copy"), CopySource: new("videos/source")})
 		f.requireSuccess(err)
