@@ -32,12 +32,15 @@ type journalSize struct {
 	checkpointBytes     int64
 	segmentBytes        int64
 	oldestSegmentMillis int64
+	// startSequence is that of the checkpoint.
+	startSequence int64
 	// hasEarlierVideos is set if a rebuild has registered videos that precede the checkpoint.
 	hasEarlierVideos bool
 }
 
-func (s journalSize) isCheckpointDue(now time.Time, dayDuration time.Duration) bool {
-	isOld := s.segmentBytes > 0 && now.Sub(time.UnixMilli(s.oldestSegmentMillis)) >= checkpointDays*dayDuration
+func (s journalSize) isCheckpointDue(now time.Time, dayDuration time.Duration, lastChangeSequence int64) bool {
+	// The empty batches of collection follow each checkpoint, and have nothing to erase.
+	isOld := s.segmentBytes > 0 && lastChangeSequence > s.startSequence && now.Sub(time.UnixMilli(s.oldestSegmentMillis)) >= checkpointDays*dayDuration
 	return isOld || s.hasEarlierVideos || s.segmentBytes > max(s.checkpointBytes, minJournalBytes)
 }
 
@@ -45,18 +48,33 @@ func (x *Index) writeCheckpointIfDue(ctx context.Context) error {
 	const statement = `WITH newest AS (SELECT coalesce(max(sequence), 0) AS start FROM s3_journal WHERE kind = ?)
 		SELECT (SELECT coalesce(sum(size_bytes), 0) FROM s3_journal, newest WHERE kind = ? AND sequence = start),
 			coalesce(sum(size_bytes + ?), 0), coalesce(min(created_at), 0),
-			EXISTS (SELECT 1 FROM s3_journal, newest WHERE sequence < start)
+			EXISTS (SELECT 1 FROM s3_journal, newest WHERE sequence < start), (SELECT start FROM newest)
 		FROM s3_journal, newest WHERE kind = ? AND sequence > start`
 	arguments := []any{
 		int64(journal.KindCheckpoint), int64(journal.KindPage), segmentOverheadBytes, int64(journal.KindSegment),
 	}
 	var size journalSize
 	_, err := sqldb.QueryRow(ctx, x.database, statement, arguments,
-		&size.checkpointBytes, &size.segmentBytes, &size.oldestSegmentMillis, &size.hasEarlierVideos)
-	if err != nil || !size.isCheckpointDue(time.Now(), x.options.DayDuration) {
+		&size.checkpointBytes, &size.segmentBytes, &size.oldestSegmentMillis, &size.hasEarlierVideos, &size.startSequence)
+	current := x.getHead()
+	if err != nil || !size.isCheckpointDue(time.Now(), x.options.DayDuration, current.getBranch().Lineage.LastChange.Sequence) {
 		return err
 	}
-	return x.runLongTask(ctx, x.WriteCheckpoint)
+	if last := x.refusedCheckpoint; last.databaseID == current.databaseID && time.Since(last.refusedAt) < x.options.DayDuration {
+		return last.err
+	}
+	err = x.runLongTask(ctx, x.WriteCheckpoint)
+	if errors.Is(err, errDifferentRows) || errors.Is(err, ErrDamagedDatabase) {
+		x.refusedCheckpoint = checkpointRefusal{current.databaseID, time.Now(), err}
+	}
+	return err
+}
+
+// checkpointRefusal is a failure that only an operator can end. The scan is repeated once a day until then.
+type checkpointRefusal struct {
+	databaseID int64
+	refusedAt  time.Time
+	err        error
 }
 
 // WriteCheckpoint copies all rows to the store, and releases the journal before them for collection. It fails if
@@ -70,7 +88,7 @@ func (x *Index) OverwriteJournal(ctx context.Context) error { return x.writeChec
 // Segments have whole rows, so replaying them from the start corrects every row that has changed since.
 func (x *Index) writeCheckpoint(ctx context.Context, trustsDatabase bool) error {
 	// The segment at the start remains in the journal. This one is neither lost, nor has it a deleted name.
-	if _, err := x.Submit(ctx, Request{Barrier: &Barrier{}}); err != nil {
+	if err := x.commitEmptyBatch(ctx); err != nil {
 		return err
 	}
 	database, err := x.verifyDatabase(ctx)
@@ -84,20 +102,14 @@ func (x *Index) writeCheckpoint(ctx context.Context, trustsDatabase bool) error 
 	comparison, _ := x.startComparison(ctx, earlierVideos, start)
 	pageIDs, err := x.uploadPages(ctx, database, start, comparison)
 	if err != nil {
-		return err
+		return errors.Join(err, releasePages(ctx, database, pageIDs))
 	}
 	end, videos, err := x.readRegisteredJournal(ctx, database, start.Applied.Sequence, earlierVideos)
+	if err == nil {
+		err = x.judgeComparison(ctx, comparison, videos, end, trustsDatabase)
+	}
 	if err != nil {
-		return err
-	}
-	if err := comparison.finishComparison(ctx, videos, end); err != nil && !trustsDatabase {
-		return err
-	}
-	if err := comparison.journalErr; err != nil {
-		if !errors.Is(err, journal.ErrGap) && !isUnreadable(err) {
-			return err
-		}
-		x.options.Logger.Warn("the checkpoint replaces an incomplete journal", "error", err)
+		return errors.Join(err, releasePages(ctx, database, pageIDs))
 	}
 	record, err := x.uploadRecord(ctx, checkpointRecord{start.Applied.Sequence, pageIDs}, videos, end)
 	if err != nil {
@@ -108,6 +120,29 @@ func (x *Index) writeCheckpoint(ctx context.Context, trustsDatabase bool) error 
 		x.metrics.checkpoints.Inc()
 	}
 	return err
+}
+
+// judgeComparison returns nil if the scanned rows may replace the earlier journal.
+func (x *Index) judgeComparison(ctx context.Context, comparison *rowComparison, videos []journal.Video, end head, trustsDatabase bool) error {
+	if err := comparison.finishComparison(ctx, videos, end); err != nil && !trustsDatabase {
+		return err
+	}
+	err := comparison.journalErr
+	if errors.Is(err, journal.ErrGap) || isUnreadable(err) {
+		x.options.Logger.Warn("the checkpoint replaces an incomplete journal", "error", err)
+		return nil
+	}
+	return err
+}
+
+// releasePages hands the pages of a checkpoint that will get no record to collection.
+func releasePages(ctx context.Context, database verifiedDatabase, pageIDs []string) error {
+	return database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		if _, err := queryVideoIDs(ctx, q, "DELETE FROM s3_journal WHERE video_id %s", pageIDs); err != nil {
+			return err
+		}
+		return applyChanges(ctx, q, changeSet{UnusedVideoIDs: pageIDs}, map[string]row{})
+	})
 }
 
 // uploadRecord completes a checkpoint, once it has read the segments that its replay needs. videos has them.
@@ -143,7 +178,7 @@ func buildCheckpointHeader(kind journal.Kind, current head) journal.Header {
 }
 
 // uploadPages registers each page at once, so that fsck spares it, and a later checkpoint releases it
-// even if this one fails.
+// even if this process ends. It also returns the pages that precede an error.
 func (x *Index) uploadPages(
 	ctx context.Context, database verifiedDatabase, start head, comparison *rowComparison,
 ) (pageIDs []string, err error) {
@@ -190,13 +225,13 @@ func (x *Index) uploadPages(
 	if scanErr == nil {
 		startUpload()
 	}
-	if err := cmp.Or(uploads.Wait(), scanErr); err != nil {
-		return nil, err
-	}
+	err = cmp.Or(uploads.Wait(), scanErr)
 	for _, video := range videos {
-		pageIDs = append(pageIDs, video.ID)
+		if video.ID != "" {
+			pageIDs = append(pageIDs, video.ID)
+		}
 	}
-	return pageIDs, nil
+	return pageIDs, err
 }
 
 // commitCheckpoint keeps the segment at the checkpoint's start, so that the journal always has one.

@@ -105,7 +105,7 @@ func testDamagedReferenceCount(t testing.TB, f *fixture) {
 	f.putObject("key", "text")
 	_, err := f.database.Execute(t.Context(), "UPDATE s3_videos SET reference_count = (reference_count | 1) - (reference_count & 1)")
 	requireSuccess(t, err)
-	_, err = f.collectVideos(t.Context(), time.Now().Add(time.Hour))
+	_, err = f.collectVideos(t.Context(), time.Now().Add(time.Hour), skipFence)
 	requireSuccess(t, err)
 	requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 1)
 }

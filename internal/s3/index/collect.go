@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -32,7 +33,7 @@ func (x *Index) collectGarbage(ctx context.Context) error {
 		startedAt := time.Now()
 		var videoCount int
 		err := runWithTimeout(ctx, time.Minute, func(ctx context.Context) (err error) {
-			videoCount, err = x.collectVideos(ctx, startedAt)
+			videoCount, err = x.collectVideos(ctx, startedAt, x.commitEmptyBatch)
 			return err
 		})
 		if err != nil || videoCount < collectedVideosPerSecond {
@@ -42,7 +43,15 @@ func (x *Index) collectGarbage(ctx context.Context) error {
 	}
 }
 
-func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount int, err error) {
+// commitEmptyBatch makes every other copy of the database outdated, or fails.
+func (x *Index) commitEmptyBatch(ctx context.Context) error {
+	_, err := x.Submit(ctx, Request{Barrier: &Barrier{}})
+	return err
+}
+
+// collectVideos calls fenceCopies before and after its deletions. A database from `rebuild --until` may need these
+// videos, and it may have listed them at any time until they are deleted.
+func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies func(context.Context) error) (videoCount int, err error) {
 	database, err := x.verifyDatabase(ctx)
 	if err != nil {
 		return 0, err
@@ -58,12 +67,17 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount in
 		arguments := []any{now.Add(-x.options.CollectionDelay).UnixMilli(), collectedVideosPerSecond}
 		return q.Query(ctx, selectGarbage, arguments, garbageIDs.addRow)
 	})
-	if err != nil {
+	if err != nil || len(garbageIDs) == 0 {
+		return 0, err
+	}
+	if err := fenceCopies(ctx); err != nil {
 		return 0, err
 	}
 	deletionContext, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	undeletedIDs, deletionErr := x.deleteVideos(deletionContext, slices.Collect(maps.Keys(garbageIDs)))
+
+	deletionErr = errors.Join(deletionErr, fenceCopies(ctx))
 
 	// A video that cannot be deleted moves to the end of the order, so that it does not block the others.
 	const postpone = "UPDATE s3_videos SET changed_at = ? WHERE video_id = ?"

@@ -61,11 +61,30 @@ type readLease struct {
 // requireReadLease returns nil once a lease covers the poll that began at startedAt, and has read current.
 func (x *Index) requireReadLease(ctx context.Context, current head, startedAt clock.Instant) error {
 	held := x.readLease.Load()
-	// The gateway of a SQLite database keeps serving in an isolated region. Its renewals only detect a copy's takeover.
-	isExpired := x.gatewayLock == nil && (clock.Clock{}).GetElapsed(held.startedAt) >= readLeaseDuration
-	if isExpired || current.awaitsTakeover() || !held.version.isSameDatabase(current.getVersion()) {
+	isKnownOwner := !current.awaitsTakeover() && held.version.isSameDatabase(current.getVersion())
+	isExpired := (clock.Clock{}).GetElapsed(held.startedAt) >= readLeaseDuration
+	if x.gatewayLock != nil && isKnownOwner {
+		return x.requireLeaseAfterSuspension(ctx, current, startedAt, isExpired)
+	}
+	if isExpired || !isKnownOwner {
 		return x.acquireReadLease(ctx, current, startedAt)
 	}
+	return nil
+}
+
+// requireLeaseAfterSuspension is for the gateway of a SQLite database, which keeps serving in an isolated region. Its
+// renewals detect a copy's takeover in time only while it runs. So after a gap in its polls, it asks the store first.
+func (x *Index) requireLeaseAfterSuspension(ctx context.Context, current head, startedAt clock.Instant, isExpired bool) error {
+	if isExpired && (clock.Clock{}).GetElapsed(x.leaseCheckedAt) > readLeaseDuration {
+		err := runWithTimeout(ctx, readLeaseDuration, func(ctx context.Context) error { return x.acquireReadLease(ctx, current, startedAt) })
+		// Another suspension would have ended the attempt much later.
+		isIsolated := errors.Is(err, errUnreadableMarker) && (clock.Clock{}).GetElapsed(startedAt) < readLeaseDuration+cacheValidity
+		if err != nil && (!isIsolated || errors.Is(err, ErrStaleDatabase)) {
+			return err
+		}
+		startedAt = clock.Clock{}.GetInstant()
+	}
+	x.leaseCheckedAt = startedAt
 	return nil
 }
 

@@ -289,7 +289,7 @@ func TestFailoverDuringCollectionKeepsReferenceCounts(t *testing.T) {
 		backup := f.putWithBackup("key", "second")
 		collector := f.openReader(f.database)
 		collector.store = deletionHookStore{f.videos, func() { restoreTables(t, f.database, backup) }}
-		_, err := collector.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay))
+		_, err := collector.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay), skipFence)
 		requireError(t, err, errChangedDatabase)
 		time.Sleep(leaseDuration)
 		f.requireEqualRebuild()

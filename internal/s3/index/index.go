@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -93,6 +94,10 @@ type Index struct {
 	polledServerID int64
 	readLease      atomic.Pointer[readLease]
 	lastStall      atomic.Pointer[commitStall]
+	// leaseCheckedAt is when the last poll had its read lease. It belongs to the running poll.
+	leaseCheckedAt clock.Instant
+	// refusedCheckpoint belongs to the task that writes checkpoints.
+	refusedCheckpoint checkpointRefusal
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 

@@ -9,12 +9,13 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
 // collectAllGarbage runs collection as if Options.CollectionDelay had passed.
 func (f *fixture) collectAllGarbage(expectedExtentCount int) {
 	f.t.Helper()
-	_, err := f.collectVideos(f.t.Context(), time.Now().Add(DefaultCollectionDelay))
+	_, err := f.collectVideos(f.t.Context(), time.Now().Add(DefaultCollectionDelay), skipFence)
 	requireSuccess(f.t, err)
 	requireEqual(f.t, "extentCount", countVideos(f.t, f.videos.Store, videoid.ContentTypeS3Extent), expectedExtentCount)
 }
@@ -66,12 +67,12 @@ func testRefusedDeletions(t testing.TB, f *fixture) {
 	f.putObject("key", "first")
 	f.putObject("key", "second")
 	store.isRefusing.Store(true)
-	_, err := f.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay))
+	_, err := f.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay), skipFence)
 	requireError(t, err, client.ErrUnavailable)
 
 	store.isRefusing.Store(false)
 	f.collectAllGarbage(2)
-	videoCount, err := f.collectVideos(t.Context(), time.Now().Add(2*DefaultCollectionDelay))
+	videoCount, err := f.collectVideos(t.Context(), time.Now().Add(2*DefaultCollectionDelay), skipFence)
 	requireSuccess(t, err)
 	requireEqual(t, "videoCount", videoCount, 1)
 	f.requireText("key", "second")
@@ -145,6 +146,33 @@ func TestMaintenanceRunsWithoutCommands(t *testing.T) {
 
 		f.requireText("stories/a", "")
 		requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 1)
-		requireEqual(t, "journalVideoCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Journal), minJournalVideoCount)
+		const collectionBatchCount = 2
+		requireEqual(t, "journalVideoCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Journal), minJournalVideoCount+collectionBatchCount)
+	})
+}
+
+// skipFence lets a test collect without batches, whose segments it would have to count.
+func skipFence(context.Context) error { return nil }
+
+func TestCollectionOutdatesARebuiltCopy(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		until := f.putBeforeInstant("key", "text")
+		f.submitRequest(buildDelete("key"), nil)
+		options := f.rebuildWith(f.videos, RebuildOptions{Until: until}, nil)
+		time.Sleep(DefaultCollectionDelay + time.Minute)
+		requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 0)
+		_, err := Open(t.Context(), options)
+		requireError(t, err, ErrStaleDatabase)
+	})
+}
+
+func TestRefusedCheckpointKeepsNoPages(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.preloadNames(1)
+		requireError(t, f.WriteCheckpoint(t.Context()), errDifferentRows)
+		f.collectAllGarbage(0)
+		requireEqual(t, "pageCount", len(f.listJournalVideos(journal.KindPage)), 0)
 	})
 }

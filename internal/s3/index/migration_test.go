@@ -17,6 +17,7 @@ var migrationCases = map[string]func(testing.TB, *schema1Index){
 	"OpensWhole":        testSchema1OpensWhole,
 	"Interruption":      testInterruptedMigration,
 	"ConcurrentOpening": testConcurrentMigrations,
+	"DiscardedSegments": testSchema1DiscardedSegments,
 	"WrongKey":          testMigrationNeedsTheKey,
 	"FormerWriter":      testMigrationFencesFormerWriter,
 	"Replacement":       testRebuildReplacesSchema1,
@@ -85,6 +86,20 @@ func testSchema1OpensWhole(t testing.TB, s *schema1Index) {
 	f.requireText("pending", "pending")
 	f.submitRequest(buildDelete("source"), nil)
 	f.requireUsage(Usage{ObjectCount: 4, ObjectBytes: 19})
+	f.requireEqualRebuild()
+}
+
+// Release 0.5.0 registered the segments that `rebuild --until` had discarded, whose sequences exceed the database's.
+func testSchema1DiscardedSegments(t testing.TB, s *schema1Index) {
+	inventory, err := s.readInventory(t.Context(), nil)
+	requireSuccess(t, err)
+	header := journal.Header{Kind: journal.KindSegment, IndexID: inventory.videos[0].IndexID, Epoch: 1, Sequence: 1000, BatchID: journal.BatchID{1}}
+	discarded, err := s.uploadJournalVideo(t.Context(), header, encodeValue(&changeSet{}))
+	requireSuccess(t, err)
+	requireSuccess(t, registerJournalVideos(t.Context(), s.database, discarded))
+	f := s.requireAppliedRows(t)
+	f.submitRequest(buildDelete("source"), nil)
+	requireEqual(t, "problems", f.runCheck(CheckOptions{}).Problems, []string{})
 	f.requireEqualRebuild()
 }
 

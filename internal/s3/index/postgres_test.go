@@ -63,6 +63,22 @@ func TestRestoreWithinTheServerIsDetected(t *testing.T) {
 	requireEqual(t, "isSameDatabase", before.getVersion().isSameDatabase(version), false)
 }
 
+func TestTemplateCopyHasAnotherServerID(t *testing.T) {
+	t.Parallel()
+	server := indextest.StartPostgreSQL(t)
+	requireSuccess(t, server.ExecuteStatement("CREATE DATABASE original"))
+	requireSuccess(t, Initialize(t.Context(), buildOptions(server.GetURL("original"), indextest.NewStore())))
+	requireSuccess(t, server.ExecuteStatement("CREATE DATABASE copied TEMPLATE original"))
+	for name, expectsTakeover := range map[string]bool{"original": false, "copied": true} {
+		database, err := sqldb.Open(server.GetURL(name))
+		requireSuccess(t, err)
+		current, err := readHead(t.Context(), database)
+		requireSuccess(t, err)
+		requireSuccess(t, database.Close())
+		requireEqual(t, name+".awaitsTakeover", current.awaitsTakeover(), expectsTakeover)
+	}
+}
+
 // countingDatabase counts queries.
 type countingDatabase struct {
 	sqldb.Database

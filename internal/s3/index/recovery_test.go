@@ -308,7 +308,9 @@ func TestCheckpointIsReadBackBeforeItReleasesTheJournal(t *testing.T) {
 				return header.Kind == kind
 			}}))
 			requireError(t, damaged.WriteCheckpoint(t.Context()), client.ErrUnavailable)
-			requireEqual(t, "releasedCount", len(dumpTables(t, damaged.database, "s3_videos")["s3_videos"]), columnCounts["s3_videos"])
+			segmentCount := len(f.listJournalVideos(journal.KindSegment))
+			damaged.collectAllGarbage(1)
+			requireEqual(t, "segmentCount", len(f.listJournalVideos(journal.KindSegment)), segmentCount)
 			requireSuccess(t, damaged.Close())
 		}
 	})

@@ -56,11 +56,31 @@ func (w *writer) takeOverIndex(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return w.changeState(ctx, func(q sqldb.Querier) (headState, error) {
-		current, err := readHead(ctx, q)
 		nextState := w.state.finishTakeover(w.serverID, time.Now())
-		nextState.CollectionPausedUntilMillis = current.getPauseEnd().UnixMilli()
-		return nextState, err
+		if w.state.Lineage.Term != 0 {
+			return nextState, nil
+		}
+		return adoptSchema1State(ctx, q, nextState)
 	})
+}
+
+// adoptSchema1State moves to state what schema 1 kept outside the journal: the pause, and the segments that a
+// `rebuild --until` registered although it discarded them.
+func adoptSchema1State(ctx context.Context, q sqldb.Querier, state headState) (headState, error) {
+	current, err := readHead(ctx, q)
+	if err != nil {
+		return headState{}, err
+	}
+	state.CollectionPausedUntilMillis = current.getPauseEnd().UnixMilli()
+	discarded := journal.Position{Term: state.IndexID}
+	if _, err := sqldb.QueryRow(ctx, q, "SELECT coalesce(max(sequence), 0) FROM s3_journal", nil, &discarded.Sequence); err != nil {
+		return headState{}, err
+	}
+	if discarded.Sequence > state.getLastSequence() {
+		state.Lineage = state.Lineage.Supersede(discarded)
+	}
+	_, err = q.Execute(ctx, "DELETE FROM s3_journal WHERE sequence > ?", state.getLastSequence())
+	return state, err
 }
 
 // commitReplacement deletes the markers that nextState has replaced, and then confirms those that it names.

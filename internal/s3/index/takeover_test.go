@@ -314,3 +314,31 @@ func TestRebuildDuringSlowUploadIsFenced(t *testing.T) {
 		requireError(t, err, ErrStaleDatabase)
 	})
 }
+
+// unreachableStore confirms no video.
+type unreachableStore struct{ Store }
+
+func (unreachableStore) ConfirmNotDeleted(ctx context.Context, _ string) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// A gateway without its loops is one that is suspended between its reads.
+func TestResumedSQLiteGatewayAsksTheStore(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "old")
+		requireSuccess(t, f.Close())
+		suspended := f.openReader(f.openDatabase())
+		suspended.gatewayLock = f.gatewayLock
+		suspended.requireText("key", "old")
+
+		suspended.store = unreachableStore{f.videos}
+		time.Sleep(time.Minute)
+		suspended.requireText("key", "old")
+
+		suspended.store = f.videos
+		f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil)).putObject("key", "new")
+		suspended.requireOutdated("key")
+	})
+}

@@ -29,9 +29,11 @@ const (
 // truncates s3_head, and after crash recovery. The postmaster survives the crash of a child, but the recovery
 // resets all statistics. Those of the archiver are readable by every role, and seldom reset by hand.
 //
-// It is a subquery, so that a scan evaluates it once instead of for each row.
+// A copy from CREATE DATABASE ... TEMPLATE differs only in its OID. The whole is a subquery,
+// so that a scan evaluates it once instead of for each row.
 const postgresServerID = `(SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT
-	+ (extract(epoch FROM stats_reset) * 1e6)::BIGINT + pg_relation_filenode('s3_head')::BIGINT FROM pg_stat_get_archiver())`
+	+ (extract(epoch FROM stats_reset) * 1e6)::BIGINT + pg_relation_filenode('s3_head')::BIGINT
+	+ (SELECT oid::BIGINT << 30 FROM pg_database WHERE datname = current_database()) FROM pg_stat_get_archiver())`
 
 // RunLongTransaction is for a transaction whose locks no other process waits for. Unlike one of RunTransaction, it
 // survives if this process computes or stalls for seconds between two statements.
