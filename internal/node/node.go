@@ -66,7 +66,8 @@ type process struct {
 	// gatewayMetrics is the part of metrics that status.RequestWindow samples.
 	gatewayMetrics *prometheus.Registry
 	// dataPath is nil until the node is assembled, which the store's callback may precede.
-	dataPath atomic.Pointer[datapath.Node]
+	dataPath    atomic.Pointer[datapath.Node]
+	storeEvents storeEventQueue
 }
 
 // Run serves until ctx ends, then drains and stops.
@@ -167,6 +168,7 @@ func (process *process) run(ctx context.Context) (err error) {
 	requests := status.NewRequestWindow(process.gatewayMetrics)
 	neighbors := status.RegisterHandler(dataPath, process.metrics, requests, process.credentials.InspectCertificates, process.agent.GetSettingsSummary)
 	process.dataPath.Store(dataPath)
+	process.storeEvents.setHandler(dataPath)
 	listeners, err := process.bindListeners()
 	if err != nil {
 		return err

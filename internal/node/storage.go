@@ -43,16 +43,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 			dataPath := process.dataPath.Load()
 			return dataPath != nil && dataPath.Gate.HasViewers()
 		},
-		OnVolumeChange: func() {
-			if dataPath := process.dataPath.Load(); dataPath != nil {
-				dataPath.HandleVolumeChange()
-			}
-		},
-		OnLoss: func(keys []blobstore.Key) {
-			if dataPath := process.dataPath.Load(); dataPath != nil {
-				dataPath.HandleLoss(keys)
-			}
-		},
+		OnVolumeChange: process.storeEvents.reportVolumeChange, OnLoss: process.storeEvents.reportLoss,
 	}
 	raiseThreadLimit(len(storeOptions.FastDirectories) + len(storeOptions.CapacityDirectories))
 	if os.Getenv("GOGC") == "" {
