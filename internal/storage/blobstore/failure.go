@@ -3,7 +3,6 @@ package blobstore
 import (
 	"errors"
 	"slices"
-	"time"
 )
 
 // maxRebuildCount bounds the index rebuilds of a running store. After that, corruption is the disk's fault.
@@ -61,15 +60,19 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 	case errors.Is(cause, errIndexShortage) && store.abandonedIndexCount.Add(1) > maxAbandonedIndexCount:
 	case isTransient(cause): // The closed handle keeps a stopped Pebble from the directory.
 		store.failureHandlers.Go(func() {
-			select {
-			case <-store.closed:
-			case <-time.After(idleDelay):
+			if store.sleepUnlessClosed(idleDelay) {
 				store.joinVolume(store.startOpening(volumeIndex, nil))
 			}
 		})
 	case errors.Is(closeErr, errIndexFatal):
 	case errors.Is(cause, ErrUnformatted):
 		store.failureHandlers.Go(func() { store.joinAfterMount(volumeIndex) })
+	case errors.Is(cause, errRestoreInProgress):
+		store.failureHandlers.Go(func() {
+			if store.waitForRestore(volumeIndex) {
+				store.joinVolume(store.startOpening(volumeIndex, cause))
+			}
+		})
 	case errors.Is(cause, errStallTimeout):
 		store.joinVolume(store.startOpening(volumeIndex, nil))
 	case errors.Is(cause, errIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:
@@ -77,17 +80,18 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 	}
 }
 
-// joinAfterMount opens a volume once its directory has an identity file. It writes nothing to the empty mount point.
+// joinAfterMount opens a volume once its directory has an identity file, and is not being restored. It writes nothing to
+// the empty mount point.
 func (store *DiskStore) joinAfterMount(volumeIndex int) {
-	for isMounted := false; !isMounted; {
-		select {
-		case <-store.closed:
+	spec := &store.specs[volumeIndex]
+	for isMounted := false; !isMounted; isMounted = spec.checkExists(identityFileName) == nil {
+		if !store.sleepUnlessClosed(idleDelay) {
 			return
-		case <-time.After(idleDelay):
-			isMounted = store.specs[volumeIndex].checkExists(identityFileName) == nil
 		}
 	}
-	store.joinVolume(store.startOpening(volumeIndex, nil))
+	if spec.hasOriginalDocuments() || store.waitForRestore(volumeIndex) {
+		store.joinVolume(store.startOpening(volumeIndex, nil))
+	}
 }
 
 // CanStoreFragments reports whether the node can hold its slots: a capacity volume is neither failed nor stalled, and

@@ -103,6 +103,9 @@ func (cache *fileCache) makeRoom() {
 // removeFile unlinks a file. Its space returns when the last reader releases it.
 func (cache *fileCache) removeFile(name fileName) error {
 	err := cache.volume.removeFile(name.String())
+	if err == nil {
+		cache.volume.knownFiles.deleteFile(name)
+	}
 	cache.mutex.Lock()
 	file := cache.files[name]
 	delete(cache.files, name)

@@ -54,6 +54,7 @@ func (volume *volume) runProbe(probe *diskProbe, operation func(page []byte)) {
 	}
 	defer probe.isRunning.Store(false)
 	if probe == volume.readProbe {
+		defer volume.failIfFilesAdded()
 		defer volume.failIfReplaced() // Afterwards, so that it does not delay the finding of a slow disk.
 	}
 	for ; !volume.isStoreClosed.Load(); time.Sleep(repeatInterval - probe.latencies[0]) {
@@ -84,19 +85,30 @@ func (volume *volume) probeRead(page []byte) {
 	}
 }
 
-// probeWrite only measures. It leaves an error to the next write of a record, which tells a full disk from a failed one.
+// probeWrite fails the volume if the write also fails in a new file, because the old one may have a bad sector. It leaves
+// a shortage to the next write of a record.
 func (volume *volume) probeWrite(page []byte) {
 	if volume.checkExists(identityFileName) != nil || volume.space.ballast.isReleased.Load() {
 		return // A wiped directory stays untouched, and the ballast's space is for deletes.
 	}
-	file, err := volume.fileSystem.OpenReadWrite(volume.getPath(probeFileName), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := volume.writeProbeFile(page); err == nil || isShortage(err) {
 		return
 	}
-	defer closeQuietly(file)
-	if _, err := file.WriteAt(page, 0); err == nil {
-		_ = file.SyncData()
+	if err := errors.Join(volume.removeFile(probeFileName), volume.writeProbeFile(page)); err != nil && !isShortage(err) {
+		_ = volume.markFailed(fmt.Errorf("probe the disk with a write: %w", err)) // It is logged.
 	}
+}
+
+func (volume *volume) writeProbeFile(page []byte) error {
+	file, err := volume.fileSystem.OpenReadWrite(volume.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(file)
+	if _, err := file.WriteAt(page, 0); err != nil {
+		return err
+	}
+	return file.SyncData()
 }
 
 // drawSegment returns any segment that has live records, or zeros.

@@ -38,6 +38,10 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 	if volume.isCopy, err = volume.hasCopiedDocument(); err != nil {
 		return result, err
 	}
+	volume.isCopy = volume.isCopy || errors.Is(indexErr, errVolumeCopied)
+	if volume.isCopy || !volume.hasOriginalDocuments() {
+		volume.knownFiles = &knownFileSet{}
+	}
 	lock, err := volume.fileSystem.Lock(volume.getPath(lockFileName))
 	if err != nil {
 		return result, fmt.Errorf("lock the directory: %w", err)
@@ -171,6 +175,7 @@ func (volume *volume) listFiles() (segments []uint32, blobs map[uint32]bool, err
 		if !isValid {
 			continue
 		}
+		volume.knownFiles.addFile(name)
 		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.number)
 		if name.isBlob {
 			blobs[name.number] = true

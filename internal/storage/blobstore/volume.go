@@ -38,6 +38,7 @@ type volume struct {
 
 	storedState           *stateDocument // as open found it; nil if it was missing or unreadable
 	replayedTombstones    []videoid.ID   // constant after open
+	knownFiles            *knownFileSet  // nil unless a restore may still be adding files
 	hasLogGap             bool           // the replay skipped invalid bytes; constant after open
 	handle                *diskhandle.Handle
 	lock                  io.Closer
@@ -185,6 +186,7 @@ func (volume *volume) createDataFile(name fileName) (vfs.File, error) {
 	if err := volume.checkExists(identityFileName); err != nil {
 		return nil, err
 	}
+	volume.knownFiles.addFile(name)
 	return volume.createFile(name.String())
 }
 

@@ -1,0 +1,79 @@
+package blobstore_test
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+func TestVolumeThatIsRestoredUnderRunningStoreIsIndexedCompletely(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		fileDelay        time.Duration
+		overlapsStart    bool
+		staysOutUntilEnd bool
+	}{
+		"steady copy":       {fileDelay: 5 * time.Second, staysOutUntilEnd: true},
+		"paused copy":       {fileDelay: time.Minute},
+		"start during copy": {fileDelay: 5 * time.Second, overlapsStart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness := newRestorableHarness(t)
+			directory := harness.options.FastDirectories[0]
+			replicas := []blobstore.Record{storetest.NewLargeReplica(0, 300_000), storetest.NewLargeReplica(1, 300_000)}
+			harness.expectSuccess(errors.Join(storetest.StageRecord(harness, replicas[0]), storetest.StageRecord(harness, replicas[1])))
+			replicas = append(replicas, storetest.NewRecords(2, 2, blobstore.KindReplica, 5000)...)
+			storetest.PutRecords(t, harness, replicas[2:]...)
+			harness.expectSuccess(harness.Close())
+			backup, identityPath := harness.backUpFiles(t), filepath.Join(directory, "IDENTITY")
+			paths := slices.DeleteFunc(slices.Sorted(maps.Keys(backup)), func(path string) bool {
+				return !strings.HasPrefix(path, directory) || path == identityPath
+			})
+			harness.expectSuccess(os.RemoveAll(directory))
+			restoreFile := func(path string) { harness.restoreFiles(map[string][]byte{path: backup[path]}) }
+
+			synctest.Test(t, func(t *testing.T) {
+				harness.t = t
+				if scenario.overlapsStart {
+					restoreFile(identityPath)
+				}
+				harness.openStore()
+				defer time.Sleep(time.Minute)
+				defer func() { harness.expectSuccess(harness.Close()) }()
+				go harness.RunProbes()
+				for _, deleted := range replicas[1:3] {
+					storetest.PutRecords(t, harness, blobstore.Record{Key: blobstore.Key{ID: deleted.ID, Kind: blobstore.KindTombstone}})
+				}
+				restoreFile(identityPath)
+				// The log precedes the blobs, which are otherwise removed as orphans of an interrupted upload.
+				slices.SortStableFunc(paths, func(a, b string) int { return strings.Compare(filepath.Ext(b), filepath.Ext(a)) })
+				for _, path := range paths {
+					time.Sleep(scenario.fileDelay)
+					if scenario.staysOutUntilEnd {
+						harness.expectFailedVolumeCount(1)
+					}
+					restoreFile(path)
+				}
+				time.Sleep(2 * time.Minute)
+				harness.expectFailedVolumeCount(0)
+				for _, deleted := range replicas[1:3] {
+					if harness.hasPayloadBytes(deleted) {
+						t.Errorf("a file has the bytes of the deleted %s", deleted.GetLabel())
+					}
+				}
+				storetest.ExpectRecords(t, harness, replicas[3])
+				if scenario.fileDelay < time.Minute {
+					storetest.ExpectRecords(t, harness, replicas[0])
+				}
+			})
+		})
+	}
+}
