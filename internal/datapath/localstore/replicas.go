@@ -28,7 +28,7 @@ type replicaTable struct {
 	store blobstore.Store
 	// refreshMutexes order the lookups and updates of one video. Readers take only mutex, which is never held across a lookup.
 	refreshMutexes [videoid.BucketCount]sync.Mutex
-	isStale        atomic.Bool // A lookup has failed since the last complete reload.
+	isStale        atomic.Bool // The last reload was incomplete, or a lookup has failed since.
 
 	mutex     sync.RWMutex
 	positions idmap.Map[int] // of each replica within its group
@@ -50,8 +50,8 @@ func (table *replicaTable) reload() error {
 		table.refreshMutexes[index].Lock()
 		defer table.refreshMutexes[index].Unlock()
 	}
-	entries, err := table.store.ListReplicas()
-	if table.isStale.Store(err != nil); err != nil {
+	entries, isComplete, err := table.store.ListReplicas()
+	if table.isStale.Store(!isComplete); err != nil {
 		return fmt.Errorf("list replicas: %w", err)
 	}
 	table.mutex.Lock()
@@ -59,6 +59,9 @@ func (table *replicaTable) reload() error {
 	var listedIDs idmap.Map[struct{}]
 	for _, entry := range entries {
 		listedIDs.Set(&entry.ID, struct{}{})
+		if position := table.positions.Find(&entry.ID); position != nil && !isComplete {
+			entry.IsCommitted = entry.IsCommitted || table.groups[entry.ID.GetGroup()][*position].IsCommitted
+		}
 		table.applyEntry(entry, table.loadedAt)
 	}
 	table.loadedAt = table.loadedAt.Add(-time.Nanosecond)

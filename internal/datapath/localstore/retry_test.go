@@ -93,15 +93,15 @@ func TestFullStoreCanBeMarkedReplacedOrCopied(t *testing.T) {
 	}
 }
 
-// stalledListingStore fails ListReplicas as DiskStore does while a volume without locator tables is stalled.
+// stalledListingStore fails ListReplicas while isStalled is set.
 type stalledListingStore struct {
 	blobstore.Store
 	isStalled *atomic.Bool
 }
 
-func (store stalledListingStore) ListReplicas() ([]blobstore.Entry, error) {
+func (store stalledListingStore) ListReplicas() ([]blobstore.Entry, bool, error) {
 	if store.isStalled.Load() {
-		return nil, blobstore.ErrStalled
+		return nil, false, blobstore.ErrStalled
 	}
 	return store.Store.ListReplicas()
 }
@@ -119,4 +119,37 @@ func TestFailedReloadKeepsReplicaTableAndIsRepeated(t *testing.T) {
 	if local.RetryFailedUpdates(); !local.HasReplica(replicas[1].ID) {
 		t.Error("the failed reload was not repeated")
 	}
+}
+
+// loadingStore lists replicas as DiskStore does until its locators are loaded.
+type loadingStore struct {
+	blobstore.Store
+	isLoading bool
+}
+
+func (store *loadingStore) ListReplicas() ([]blobstore.Entry, bool, error) {
+	entries, _, err := store.Store.ListReplicas()
+	for index := range entries {
+		entries[index].IsCommitted = entries[index].IsCommitted && !store.isLoading
+	}
+	return entries, !store.isLoading, err
+}
+
+func TestReplicaTableLearnsOfCommitMarkersOnceLocatorsAreLoaded(t *testing.T) {
+	blobs, replica := &loadingStore{memorystore.New(memorystore.Options{}), true}, storetest.NewRecord(0, blobstore.KindReplica, 10)
+	storetest.PutRecords(t, blobs, replica, storetest.NewRecord(0, blobstore.KindCommitMarker, 0))
+	local := openStore(t, blobs, placementtest.CreateMap(t, 3, 3))
+	expectReplica := func(expectedIsCommitted bool) {
+		t.Helper()
+		if actual, isFound := local.FindReplica(replica.ID); !isFound || actual.IsCommitted != expectedIsCommitted {
+			t.Errorf("isFound=%t isCommitted=%t expectedIsCommitted=%t", isFound, actual.IsCommitted, expectedIsCommitted)
+		}
+	}
+	expectReplica(false)
+	blobs.isLoading = false
+	local.RetryFailedUpdates()
+	expectReplica(true)
+	blobs.isLoading = true // Another volume has joined.
+	local.HandleVolumeChange()
+	expectReplica(true)
 }

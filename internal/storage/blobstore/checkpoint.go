@@ -178,6 +178,9 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
 	}
+	index.mutex.Lock()
+	index.storedLogEnd = captured.logEnd
+	index.mutex.Unlock()
 	if err := index.database.directory.writeDocument(checkpointFileName, captured.document); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
@@ -210,6 +213,7 @@ func (index *index) loadCheckpoint() error {
 		}
 		return nil
 	})
+	index.storedLogEnd = index.summary.LogEnd
 	// No kind has more records than there are entries, except for a video's rare second fragment.
 	entryCount := slices.Max(index.summary.RecordCounts[:])
 	if err != nil || entryCount >= int64(index.residentLimit) {

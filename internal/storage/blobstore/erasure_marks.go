@@ -90,20 +90,21 @@ func (volume *volume) verifyMarkedSegments(segments []uint32) error {
 	if isMarked, err := volume.loadErasureMark(identityFileName); !isMarked {
 		return err
 	}
+	voidRanges := map[uint32][]byteRange{}
 	for _, number := range segments {
 		isMarked, err := volume.loadErasureMark(fileName{number: number}.String())
 		if isMarked {
-			err = volume.dropErasedRecords(number)
+			err = volume.dropErasedRecords(number, voidRanges)
 		}
 		if err != nil {
 			return fmt.Errorf("verify segment=%d: %w", number, err)
 		}
 	}
-	return nil
+	return volume.dropCoalescedRecords(voidRanges)
 }
 
-// dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint.
-func (volume *volume) dropErasedRecords(number uint32) error {
+// dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint. It adds each deadRun to voidRanges.
+func (volume *volume) dropErasedRecords(number uint32, voidRanges map[uint32][]byteRange) error {
 	file, err := volume.files.openFile(fileName{number: number})
 	if err != nil {
 		return err
@@ -113,6 +114,9 @@ func (volume *volume) dropErasedRecords(number uint32) error {
 	return records.scanRecords(func(record *header, at position) error {
 		if volume.isStoreClosed.Load() {
 			return errClosed
+		}
+		if record.action == actionVoid && record.Key == (Key{}) {
+			voidRanges[number] = append(voidRanges[number], byteRange{int64(at.Offset), int64(at.Offset) + record.getRecordBytes()})
 		}
 		if record.action != actionPut || record.getInlineBytes() == 0 {
 			return nil

@@ -186,8 +186,13 @@ type content struct {
 
 func describeContent(t storetest.T, store blobstore.Store) *content {
 	t.Helper()
-	replicas, err := store.ListReplicas()
+	replicas, isComplete, err := store.ListReplicas()
 	storetest.ExpectError(t, err, nil)
+	for index := 0; index < len(replicas) && !isComplete; index++ {
+		entry, err := store.GetReplicaEntry(replicas[index].ID)
+		storetest.ExpectError(t, err, nil)
+		replicas[index].IsCommitted = replicas[index].IsCommitted || entry.IsCommitted
+	}
 	result := &content{Groups: append([]uint32(nil), store.ListGroups()...), Replicas: replicas, Usage: store.GetUsage()}
 	result.Usage.Fast, result.Usage.Capacity = blobstore.ClassUsage{}, blobstore.ClassUsage{}
 	for group := range uint32(storetest.GroupCount) {

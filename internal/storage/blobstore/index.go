@@ -51,6 +51,7 @@ type index struct {
 	sealedTailEnds            []position        // see listTailEnds
 	contiguousEnds            map[uint32]uint32 // see replayer
 	logEpoch                  string            // see stateDocument.LogEpoch
+	storedLogEnd              position          // summary.LogEnd in the database
 	checkpointEnd             position          // see getCheckpointEnd
 
 	// Work for reclamation. It is not persisted: Open derives it again.
@@ -195,6 +196,12 @@ func (index *index) listLatestChanges(group uint32, after, before *videoid.ID, l
 	}
 	sortAndTruncate()
 	return latest
+}
+
+func (index *index) hasGroup(number uint32) bool {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	return index.groups[number] != nil && !index.groups[number].isEmpty()
 }
 
 func (index *index) listGroups() []uint32 {

@@ -30,6 +30,8 @@ type segmentState struct {
 
 	deadRecords     []deadRecord // unerased, oldest first
 	deadRecordBytes int64
+	// coalescedDeadBytes is SizeBytes-LiveBytes at the last coalesceSegment.
+	coalescedDeadBytes int64
 }
 
 func (index *index) updateSegmentLocked(number uint32, update func(*segmentState)) {

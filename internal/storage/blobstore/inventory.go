@@ -57,14 +57,22 @@ func (store *DiskStore) listRange(group uint32, after, before videoid.ID, limit 
 // listEntries returns up to limit entries from each healthy volume, sorted by ID.
 func (set *volumeSet) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
 	var merged []videoEntry
-	err := set.visitReadableIndexes(func(index *index) error {
-		listed, err := index.listEntries(group, after, before, limit)
-		if err == nil {
-			merged = mergeEntries(merged, listed)
+	for _, volume := range set.listHealthy() {
+		listed, err := volume.listEntries(group, after, before, limit)
+		if err != nil {
+			return nil, err
 		}
-		return err
-	})
-	return merged, err
+		merged = mergeEntries(merged, listed)
+	}
+	return merged, nil
+}
+
+// listEntries is index.listEntries. It does not read a volume without a record of the group.
+func (volume *volume) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
+	if !volume.index.hasGroup(group) {
+		return nil, nil
+	}
+	return readDatabase(volume, func() ([]videoEntry, error) { return volume.index.listEntries(group, after, before, limit) })
 }
 
 func mergeEntries(left, right []videoEntry) []videoEntry {
@@ -82,27 +90,28 @@ func mergeEntries(left, right []videoEntry) []videoEntry {
 }
 
 // ListReplicas implements Store.
-func (store *DiskStore) ListReplicas() ([]Entry, error) {
+func (store *DiskStore) ListReplicas() (entries []Entry, isComplete bool, err error) {
 	set, err := store.getVolumes()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var ids []videoid.ID
-	for _, volume := range set.listHealthy() {
+	healthy := set.listHealthy()
+	for _, volume := range healthy {
 		ids = volume.index.appendReplicaIDs(ids)
 	}
 	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
-	var entries []Entry
+	isComplete = true
+	var buffer inlineRecords
 	for _, id := range slices.Compact(ids) {
-		entry, err := store.GetReplicaEntry(id)
-		if err != nil {
-			return nil, err
+		entry := Entry{ID: id, HasReplica: true}
+		for _, volume := range healthy {
+			records, isKnown := volume.index.appendEntryFromMemory(buffer[:0], &id, 0)
+			entry.IsCommitted, isComplete = entry.IsCommitted || records.hasKind(KindCommitMarker), isComplete && isKnown
 		}
-		if entry.HasReplica {
-			entries = append(entries, entry)
-		}
+		entries = append(entries, entry)
 	}
-	return entries, nil
+	return entries, isComplete, nil
 }
 
 // ListGroups implements Store.

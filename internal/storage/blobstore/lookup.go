@@ -59,15 +59,22 @@ func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, 
 	if entry, isKnown := volume.index.appendEntryFromMemory(destination, id, locatedKinds); isKnown {
 		return entry, nil
 	}
-	if err := volume.checkReadable(); err != nil {
-		return destination, volume.ignoreFailure(err)
-	}
 	key := encodeVideoKey(prefixEntry, id)
-	stored, err := callInterruptibly(volume, func() (locations, error) { return volume.index.database.appendLocations(nil, key) })
-	if err != nil {
-		return destination, volume.ignoreFailure(err)
+	stored, err := readDatabase(volume, func() ([]location, error) { return volume.index.database.appendLocations(nil, key) })
+	return append(destination, stored...), err
+}
+
+// readDatabase runs read, which uses the database of volume, as callInterruptibly does. It fails if the volume is stalled.
+// The result is empty after an error, and for a volume that has failed.
+func readDatabase[Element any](volume *volume, read func() ([]Element, error)) ([]Element, error) {
+	if err := volume.checkReadable(); err != nil {
+		return nil, volume.ignoreFailure(err)
 	}
-	return append(destination, stored...), nil
+	result, err := callInterruptibly(volume, read)
+	if err != nil {
+		return nil, volume.ignoreFailure(err)
+	}
+	return result, nil
 }
 
 // findRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record

@@ -10,61 +10,45 @@ import (
 // AppendPrefixes implements Store.
 func (store *DiskStore) AppendPrefixes(prefixes []videoid.Prefix, group uint32, bucket int, kind Kind,
 ) (_ []videoid.Prefix, total Digest, err error) {
-	err = store.visitReadableIndexes(func(index *index) error {
-		extended, digest, err := index.appendPrefixes(prefixes, group, bucket, kind)
-		if err == nil {
-			prefixes = extended
-			total = Digest{Count: total.Count + digest.Count, Sum: total.Sum + digest.Sum}
+	set, err := store.getVolumes()
+	if err != nil {
+		return prefixes, total, err
+	}
+	for _, volume := range set.listHealthy() {
+		var digest Digest
+		if prefixes, digest, err = volume.appendPrefixes(prefixes, group, bucket, kind); err != nil {
+			break
 		}
-		return err
-	})
+		total = Digest{Count: total.Count + digest.Count, Sum: total.Sum + digest.Sum}
+	}
 	return prefixes, total, err
 }
 
 // FindVideos implements Store.
-func (store *DiskStore) FindVideos(group uint32, prefixes []videoid.Prefix) ([]videoid.ID, error) {
-	prefixes = slices.Sorted(slices.Values(prefixes))
-	var ids []videoid.ID
-	err := store.visitReadableIndexes(func(index *index) error {
-		found, err := index.findVideos(group, prefixes)
-		ids = append(ids, found...)
-		return err
-	})
-	slices.SortFunc(ids, videoid.Compare)
-	return slices.Compact(ids), err
-}
-
-func (store *DiskStore) visitReadableIndexes(visit func(*index) error) error {
+func (store *DiskStore) FindVideos(group uint32, prefixes []videoid.Prefix) (ids []videoid.ID, err error) {
 	set, err := store.getVolumes()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return set.visitReadableIndexes(visit)
-}
-
-// visitReadableIndexes visits the index of each healthy volume. It ignores the error of a volume that has failed
-// meanwhile, and fails if one is stalled.
-func (set *volumeSet) visitReadableIndexes(visit func(*index) error) error {
+	prefixes = slices.Sorted(slices.Values(prefixes))
 	for _, volume := range set.listHealthy() {
-		if err := volume.checkReadable(); err != nil {
-			return err
+		found, err := volume.findVideos(group, prefixes)
+		if err != nil {
+			return nil, err
 		}
-		if err := visit(volume.index); err != nil {
-			if err := volume.ignoreFailure(err); err != nil {
-				return err
-			}
-		}
+		ids = append(ids, found...)
 	}
-	return nil
+	slices.SortFunc(ids, videoid.Compare)
+	return slices.Compact(ids), nil
 }
 
 // appendPrefixes reads the database only until the group's locatorTable is loaded.
-func (index *index) appendPrefixes(prefixes []videoid.Prefix, group uint32, bucket int, kind Kind,
+func (volume *volume) appendPrefixes(prefixes []videoid.Prefix, group uint32, bucket int, kind Kind,
 ) (_ []videoid.Prefix, digest Digest, err error) {
-	if extended, digest, isLoaded := index.appendLoadedPrefixes(prefixes, group, bucket, kind); isLoaded {
+	if extended, digest, isLoaded := volume.index.appendLoadedPrefixes(prefixes, group, bucket, kind); isLoaded {
 		return extended, digest, nil
 	}
-	entries, err := index.listEntries(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
+	entries, err := volume.listEntries(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
 	for position := range entries {
 		listed := &entries[position]
 		for _, record := range listed.entry {
@@ -94,8 +78,17 @@ func (index *index) appendLoadedPrefixes(prefixes []videoid.Prefix, group uint32
 }
 
 // findVideos returns the videos with one of prefixes, which are sorted.
-func (index *index) findVideos(group uint32, prefixes []videoid.Prefix) ([]videoid.ID, error) {
-	hasRecord, storedPrefixes := index.findChangedVideos(group, prefixes)
+func (volume *volume) findVideos(group uint32, prefixes []videoid.Prefix) ([]videoid.ID, error) {
+	hasRecord, storedPrefixes := volume.index.findChangedVideos(group, prefixes)
+	findVideos := func() ([]videoid.ID, error) { return volume.index.mergeStoredVideos(group, hasRecord, storedPrefixes) }
+	if len(storedPrefixes) == 0 { // It does not read the database.
+		return findVideos()
+	}
+	return readDatabase(volume, findVideos)
+}
+
+// mergeStoredVideos completes the results of findChangedVideos.
+func (index *index) mergeStoredVideos(group uint32, hasRecord map[videoid.ID]bool, storedPrefixes []videoid.Prefix) ([]videoid.ID, error) {
 	starts := make([][]byte, len(storedPrefixes))
 	for position, prefix := range storedPrefixes {
 		start := prefix.GetStart(group)

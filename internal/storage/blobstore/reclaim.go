@@ -74,11 +74,11 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle, skipsDelay bool) er
 		volume.markErasureDue()
 		return err
 	}
-	selected := volume.index.selectSegments(func(segment *segmentState) bool {
+	due := volume.index.selectSegments(func(segment *segmentState) bool {
 		hasDelayElapsed := segment.updateCompactionDelay(now)
 		return (skipsDelay || hasDelayElapsed) && (isIdle || volume.space.shouldCompactWhenBusy(segment))
 	})
-	selected = selected[:min(len(selected), maxRoundSegmentCount)]
+	selected := slices.Clone(due[:min(len(due), maxRoundSegmentCount)])
 	selected = slices.DeleteFunc(selected, func(number uint32) (isDeferred bool) {
 		// The live bytes of the active segment are also stable if new records replace dying ones. Sealed, it soon empties.
 		if isDeferred = volume.log.sealSegment(number) && !isIdle; isDeferred {
@@ -91,6 +91,9 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle, skipsDelay bool) er
 		if compactErr := volume.handleError(store.compactSegment(volume, number)); compactErr != nil && err == nil {
 			err = fmt.Errorf("compact segment=%d: %w", number, compactErr)
 		}
+	}
+	if errors.Is(err, ErrFull) {
+		err = errors.Join(err, volume.coalesceSegments(due))
 	}
 	return err
 }

@@ -248,8 +248,9 @@ type Store interface {
 	AppendPrefixes(prefixes []videoid.Prefix, group uint32, bucket int, kind Kind) ([]videoid.Prefix, Digest, error)
 	// FindVideos returns the videos of a group that have one of prefixes and any record, in byte order.
 	FindVideos(group uint32, prefixes []videoid.Prefix) ([]videoid.ID, error)
-	// ListReplicas returns the entries of all videos with a replica in byte order, as GetReplicaEntry does.
-	ListReplicas() ([]Entry, error)
+	// ListReplicas returns the entries of all videos with a replica in byte order, without Entry.Fragments and without I/O.
+	// Until the locators are loaded after a start, isComplete is false, and an entry may lack Entry.IsCommitted.
+	ListReplicas() (entries []Entry, isComplete bool, err error)
 	// ListReplayedTombstones returns the latest tombstones that each volume found after its checkpoint when it was opened.
 	ListReplayedTombstones() []videoid.ID
 	// ListGroups returns the groups with any record in ascending order.

@@ -145,7 +145,7 @@ func (volume *volume) reopenFile(name fileName) (*sharedFile, error) {
 	if err := volume.checkReadable(); err != nil {
 		return nil, err
 	}
-	file, err := volume.files.openFile(name)
+	file, err := callInterruptibly(volume, func() (*sharedFile, error) { return volume.files.openFile(name) })
 	return file, volume.handleOpenError(err)
 }
 

@@ -396,11 +396,12 @@ func (store *Store) ListBucket(group uint32, bucket int) ([]blobstore.Entry, err
 }
 
 // ListReplicas implements blobstore.Store.
-func (store *Store) ListReplicas() ([]blobstore.Entry, error) {
-	return store.listMatches(store.ListGroups(), func(entry *blobstore.Entry) bool {
+func (store *Store) ListReplicas() (entries []blobstore.Entry, isComplete bool, err error) {
+	entries, err = store.listMatches(store.ListGroups(), func(entry *blobstore.Entry) bool {
 		entry.Fragments = 0
 		return entry.HasReplica
 	})
+	return entries, err == nil, err
 }
 
 // ListGroups implements blobstore.Store.

@@ -211,7 +211,7 @@ func checkInventory(suite *suiteCase) {
 		ExpectError(suite, err, nil)
 		bucketed = append(bucketed, entries...)
 	}
-	replicas, err := suite.ListReplicas()
+	replicas, _, err := suite.ListReplicas()
 	for index := range replicas {
 		replicas[index].Fragments ^= expected[0].Fragments // ListReplicas leaves them out.
 	}

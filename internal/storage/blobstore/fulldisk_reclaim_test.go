@@ -1,0 +1,116 @@
+package blobstore_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+// fullDiskScenario deletes small fragments from a capacity volume that can write no checkpoint.
+type fullDiskScenario struct {
+	isCheckpointed bool // The last checkpoint has the fragments.
+	areDropsLogged bool
+	liveInterval   int // One fragment in about that many stays, or none if it is 0.
+}
+
+func TestDeletesFreeSpaceWithoutCheckpoint(t *testing.T) {
+	t.Parallel()
+	for flags := range 8 {
+		scenario := fullDiskScenario{flags&1 != 0, flags&2 != 0, flags & 4 * 4}
+		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) { scenario.runScenario(t, rand.New(rand.NewPCG(uint64(flags), 0))) })
+	}
+}
+
+func (scenario fullDiskScenario) runScenario(t *testing.T, random *rand.Rand) {
+	var refusesCheckpoints, refusesRecords atomic.Bool
+	harness := newDiskHarness(t, withLimits(0, 8<<20), func(options *blobstore.Options) {
+		options.WrapFileSystem = func(base vfs.FS) vfs.FS {
+			return errorfs.Wrap(base, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				isRefused := refusesRecords.Load() || refusesCheckpoints.Load() && !strings.HasSuffix(op.Path, ".segment")
+				if isRefused && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, options.CapacityDirectories[0]) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+	})
+	directory := harness.options.CapacityDirectories[0]
+	harness.StopMaintenance()
+	var records, live, deleted []blobstore.Record
+	for number := range 500 {
+		fragment, marker := storetest.NewRecord(number, blobstore.KindFragment, 1+random.IntN(4000)), storetest.NewRecord(number, blobstore.KindCommitMarker, 0)
+		if records = append(records, fragment, marker); scenario.liveInterval > 0 && random.IntN(scenario.liveInterval) == 0 {
+			live = append(live, fragment, marker)
+		} else {
+			deleted = append(deleted, storetest.NewRecord(number, blobstore.KindTombstone, 0))
+		}
+	}
+	storetest.PutRecords(t, harness, records[:20]...)
+	harness.expectSuccess(harness.WriteCheckpoints()) // A replay may start inside the first segment.
+	storetest.PutRecords(t, harness, records[20:]...)
+	harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+	restartStore := func(change func()) {
+		harness.restartWith(change)
+		harness.StopMaintenance()
+	}
+	refusesCheckpoints.Store(!scenario.isCheckpointed)
+	restartStore(func() { refusesCheckpoints.Store(true) }) // The next record needs a new segment.
+	fullBytes := measureAllocatedBytes(t, directory)
+	refusesRecords.Store(!scenario.areDropsLogged)
+	storetest.PutRecords(t, harness, deleted...)
+	refusesRecords.Store(true)
+
+	storetest.ExpectError(t, harness.ReclaimSpace(), blobstore.ErrFull)
+	if actualBytes := measureAllocatedBytes(t, directory); actualBytes > fullBytes*2/3 {
+		t.Errorf("allocatedBytes=%d after the deletes, and fullBytes=%d before", actualBytes, fullBytes)
+	}
+	expectContent := func() {
+		t.Helper()
+		harness.expectValue("caught up")
+		harness.expectRecordCount(int64(len(live) / 2))
+		storetest.ExpectRecords(t, harness, live...)
+		storetest.ExpectRecords(t, harness, deleted...)
+	}
+	restartStore(func() {}) // Without a checkpoint, it equals a crash.
+	expectContent()
+	restartStore(func() {
+		refusesCheckpoints.Store(false)
+		refusesRecords.Store(false)
+		harness.removeIndexes()
+	})
+	expectContent()
+	harness.expectSuccess(harness.ReclaimSpace())
+	expectContent()
+}
+
+// No tombstone on another volume removes the evicted records again.
+func TestRestartCountsNoEvictedRecordWhoseHeaderIsFreed(t *testing.T) {
+	t.Parallel()
+	harness, isFull := newFillableDiskHarness(t)
+	harness.restartWith(func() { withLimits(0, 8<<20)(&harness.options) })
+	records := storetest.NewRecords(0, 500, blobstore.KindFragment, 1000)
+	storetest.PutRecords(t, harness, records...)
+	path, _ := harness.LocateRecord(records[0].Key)
+	harness.restartWith(func() { isFull.Store(true) })
+	harness.expectSuccess(harness.Evict(storetest.ListKeys(records[1:])))
+	storetest.ExpectError(t, harness.ReclaimSpace(), blobstore.ErrFull)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || measureAllocatedBytes(t, path) > 16<<10 {
+		t.Fatalf("segment=%q is unlinked, or keeps its blocks", filepath.Base(path))
+	}
+	harness.restartWith(func() {})
+	harness.expectRecordCount(1)
+	storetest.ExpectRecords(t, harness, records[0])
+}

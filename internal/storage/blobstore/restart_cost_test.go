@@ -1,0 +1,100 @@
+package blobstore_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+)
+
+func TestListingOfReplicasAfterStartReadsNoIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // No maintenance runs before it is stopped.
+		const videoCount, replicaCount = 3000, 200
+		replicas := storetest.NewRecords(videoCount-replicaCount/2, replicaCount, blobstore.KindReplica, 100)
+		harness, disk := newLargeIndexHarness(t, 2, slices.Concat(replicas, storetest.NewRecords(0, videoCount, blobstore.KindCommitMarker, 0)))
+		harness.restartWith(func() {})
+		harness.StopMaintenance()
+		for _, areLocatorsLoaded := range []bool{false, true} {
+			expectedCommittedCount := 0
+			if areLocatorsLoaded {
+				harness.expectSuccess(harness.LoadLocators())
+				expectedCommittedCount = replicaCount / 2
+			}
+			startCount := disk.readCount.Load()
+			entries, isComplete, err := harness.ListReplicas()
+			harness.expectSuccess(err)
+			if readCount := disk.readCount.Load() - startCount; readCount > 0 || len(entries) != replicaCount || isComplete != areLocatorsLoaded {
+				t.Errorf("areLocatorsLoaded=%t: readCount=%d entryCount=%d isComplete=%t", areLocatorsLoaded, readCount, len(entries), isComplete)
+			}
+			if committed := slices.DeleteFunc(entries, func(entry blobstore.Entry) bool { return !entry.IsCommitted }); len(committed) != expectedCommittedCount {
+				t.Errorf("committedCount=%d expectedCount=%d", len(committed), expectedCommittedCount)
+			}
+		}
+	})
+}
+
+// countLateJoinReads returns the reads of a capacity volume with videoCount commit markers that joins late. Repair has
+// copied them to the fast volume meanwhile.
+func countLateJoinReads(t *testing.T, videoCount int) (readCount int64) {
+	synctest.Test(t, func(t *testing.T) {
+		markers := storetest.NewRecords(0, videoCount, blobstore.KindCommitMarker, 0)
+		harness, disk := newLargeIndexHarness(t, 1, markers)
+		var isLate atomic.Bool
+		resumed, joined := make(chan struct{}), make(chan struct{})
+		harness.restartWith(func() {
+			harness.options.MaxStartDelay, harness.options.OnVolumeChange = time.Millisecond, func() { close(joined) }
+			withInjector(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpLock && strings.HasPrefix(op.Path, "/data/capacity") && !isLate.Swap(true) {
+					<-resumed
+				}
+				return nil
+			})(&harness.options)
+		})
+		storetest.PutRecords(t, harness, markers...)
+		startCount := disk.readCount.Load()
+		close(resumed)
+		<-joined
+		readCount = disk.readCount.Load() - startCount
+		harness.expectSuccess(harness.Close())
+		time.Sleep(time.Minute)
+	})
+	return readCount
+}
+
+// A replay that reads the index once per record makes a hard disk late after any crash.
+func TestReadsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
+	var violation error
+	if smallCount, largeCount := countLateJoinReads(t, 300), countLateJoinReads(t, 3000); largeCount > 2*smallCount {
+		violation = fmt.Errorf("readCount=%d for videoCount=3000, and readCount=%d for videoCount=300", largeCount, smallCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Without its values a node counts toward no quorum, so after late mounts on every node one dead machine blocks all groups.
+func TestValuesReturnWithIntactVolumeThatIsMountedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		harness := newMemoryHarness(t)
+		storetest.PutRecords(t, harness, storetest.NewRecords(0, 20, blobstore.KindTombstone, 0)...)
+		harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+		harness.restartWithRename("/data/capacity", "/unmounted")
+		harness.expectSuccess(harness.memory.Rename("/unmounted", "/data/capacity"))
+		time.Sleep(time.Minute)
+		harness.expectFailedVolumeCount(0)
+		value, err := harness.GetValue("name")
+		harness.expectSuccess(err)
+		if value == nil {
+			err = errors.New("the values are lost, although every volume has joined intact")
+		}
+		knownbug.ExpectFailure(t, err)
+	})
+}
