@@ -93,9 +93,9 @@ func (repairer *Repairer) findMissing(ctx context.Context, view peer.View, compa
 ) (wire.Digest, error) {
 	difference, compared, err := repairer.reconcileBuckets(ctx, view, comparison, digests, buckets)
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, blobstore.ErrStalled):
 		return wire.Digest{}, err
-	case !difference.IsExact:
+	case err != nil || !difference.IsExact: // A listing needs only the peer's disks.
 		return repairer.listMissing(ctx, view, comparison, buckets, found)
 	}
 	return compared, repairer.selectMissing(comparison, difference.Missing, found)

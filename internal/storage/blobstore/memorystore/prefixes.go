@@ -7,9 +7,12 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-// AppendPrefixes implements blobstore.Store.
+// AppendPrefixes implements blobstore.Store. It fails during a stall, as the disk store does until its locators are loaded.
 func (store *Store) AppendPrefixes(prefixes []videoid.Prefix, group uint32, bucket int, kind blobstore.Kind,
 ) (_ []videoid.Prefix, digest blobstore.Digest, err error) {
+	if slices.Contains(store.listVolumeStates(), volumeStalled) {
+		return prefixes, digest, blobstore.ErrStalled
+	}
 	entries, err := store.ListBucket(group, bucket)
 	for _, entry := range entries {
 		recordCount := entry.CountRecords(kind)
