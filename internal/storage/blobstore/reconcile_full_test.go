@@ -75,7 +75,7 @@ func TestFailedScanOfStartIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lacksMemory atomic.Bool
 		harness := deleteOnFullDisk(t, func(operation errorfs.Op) error {
-			if lacksMemory.Load() && strings.HasSuffix(operation.Path, ".sst") && strings.Contains(string(debug.Stack()), "reconcileAllVideos") {
+			if lacksMemory.Load() && strings.HasSuffix(operation.Path, ".sst") && strings.Contains(string(debug.Stack()), "listEntries") {
 				return syscall.ENOMEM
 			}
 			return nil
