@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Times the S3 index through one gateway of a new local cluster, with 80 ms between its regions. It stores NAME_COUNT
 # names in a new database, and measures listings, and writes and deletions of further keys among those names.
-# The first NAME_COUNT objects have 8 bytes, and so no extent. Above 10,007 names, it needs the program sqlite3 or psql.
+# The first NAME_COUNT objects have 8 bytes, and so no extent. Above 10,007 names, PostgreSQL needs the program psql.
 #
 # Usage: s3-index.sh BINARY_DIRECTORY sqlite|postgres NAME_COUNT      after go build -o BINARY_DIRECTORY/ ./cmd/... ./bench/s3
 #   GENERATOR=PATH       the binary of bench/s3 (default BINARY_DIRECTORY/s3)
@@ -45,36 +45,19 @@ time_command() {
 	{ time "$binaries/coralreel-s3" "${@:2}" >/dev/null; } 2>&1
 }
 
-# These two copy the uploaded rows to the remaining keys of bench/s3, in the order in which it would upload them.
-# That takes a fraction of the time of uploads. The first checkpoint adds the rows to the journal.
-copy_sqlite_rows() {
-	sqlite3 -bail "$CORALREEL_DIR/data/s3/index.db" <<-SQL
-		PRAGMA journal_mode = OFF;
-		PRAGMA cache_size = -1000000;
-		PRAGMA temp_store = MEMORY;
-		CREATE TEMP TABLE uploaded AS SELECT * FROM s3_rows WHERE row_key > CAST('o' AS BLOB);
-		INSERT INTO s3_rows
-			SELECT CAST(substr(row_key, 1, 9) || printf('v/%04x/%d.mp4', value * 40503 % 65536, value) AS BLOB), summary, content
-			FROM generate_series($uploaded_count, $name_count - 1) CROSS JOIN uploaded
-			ON uploaded.rowid = 1 + value % $uploaded_count;
-		UPDATE s3_usage SET object_count = $name_count, object_bytes = 8 * $name_count;
-		PRAGMA journal_mode = WAL;
-	SQL
-}
+copy_rows() { "$generator" -size 8 -objects "$name_count" -copy-rows "$1"; }
+
+copy_sqlite_rows() { copy_rows "$CORALREEL_DIR/data/s3/index.db"; }
+
+run_sql() { psql --no-psqlrc --set ON_ERROR_STOP=1 "$database"; }
 
 # The primary key is built last, with pages that are as full as scattered insertions leave them.
 copy_postgres_rows() {
-	psql --no-psqlrc --set ON_ERROR_STOP=1 "$database" <<-SQL
+	run_sql <<<"ALTER TABLE s3_rows DROP CONSTRAINT s3_rows_pkey"
+	copy_rows "$database"
+	run_sql <<-SQL
 		SET maintenance_work_mem = '1GB';
-		CREATE TEMP TABLE uploaded AS SELECT row_number() OVER () AS number, * FROM s3_rows WHERE row_key > 'o';
-		ANALYZE uploaded;
-		ALTER TABLE s3_rows DROP CONSTRAINT s3_rows_pkey;
-		INSERT INTO s3_rows
-			SELECT substr(row_key, 1, 9) || format('v/%s/%s.mp4', lpad(to_hex(value * 40503 % 65536), 4, '0'), value)::BYTEA, summary, content
-			FROM generate_series($uploaded_count::BIGINT, $name_count - 1) AS value JOIN uploaded
-			ON number = 1 + value % $uploaded_count;
 		ALTER TABLE s3_rows ADD PRIMARY KEY (row_key) WITH (fillfactor = 70);
-		UPDATE s3_usage SET object_count = $name_count, object_bytes = 8::BIGINT * $name_count;
 		VACUUM ANALYZE s3_rows;
 		CHECKPOINT;
 	SQL
@@ -112,6 +95,7 @@ if ((name_count > uploaded_count)); then
 	"copy_${engine}_rows" >/dev/null
 	"$binaries/coralreel" dev restart s3-0 >/dev/null
 	run_generator fill -key-suffix .new -objects 1 put delete >/dev/null # The first write after a restart can take seconds.
+	"$binaries/coralreel-s3" checkpoint --trust-database >/dev/null # The journal lacks the copied rows.
 fi
 echo "$engine preparation seconds=$SECONDS"
 for ((run_index = 0; run_index < ${RUN_COUNT:-3}; run_index++)); do

@@ -61,6 +61,7 @@ func main() {
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "of each get workload, after a warm-up of half as long")
 	objectCount := flag.Int("objects", 10_000, "number of objects")
 	size := flag.String("size", "small", "small (2 to 60 KB, mean 8.3), real (the same in MB), or a size such as 1GiB")
+	database := flag.String("copy-rows", "", "instead of a workload, copy the rows in this `DATABASE` of coralreel-s3 to the remaining keys")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "Usage: AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... s3 -endpoint URL [FLAGS] WORKLOAD...\n"+
 			"Workloads: create, put, multipart, get (presigned), get-header, get-read (follows redirects), "+
@@ -70,7 +71,9 @@ func main() {
 	flag.Parse()
 	var err error
 	b.library, err = newLibrary(*objectCount, *size)
-	if err == nil {
+	if err == nil && *database != "" {
+		err = b.library.copyRows(context.Background(), *database)
+	} else if err == nil {
 		err = b.runWorkloads(context.Background(), flag.Args())
 	}
 	if err != nil {
