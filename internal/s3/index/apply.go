@@ -83,14 +83,58 @@ func decodeExtents(storedRow row) ([]Extent, error) {
 	}
 }
 
-// applyChanges writes changes to s3_rows, s3_videos and s3_usage. It reads the previous state of each
-// changed row, unless previousRows has it.
-func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
-	var rowKeys []string
-	for _, changedRow := range changes.Rows {
-		rowKeys = append(rowKeys, changedRow.Key)
+func (c changeSet) listRowKeys() []string {
+	rowKeys := make([]string, len(c.Rows))
+	for rowIndex, changedRow := range c.Rows {
+		rowKeys[rowIndex] = changedRow.Key
 	}
-	if err := loadRows(ctx, q, rowKeys, previousRows); err != nil {
+	return rowKeys
+}
+
+// applyChanges writes changes to s3_rows, s3_videos and s3_usage. It reads the previous state of each
+// changed row, unless previousRows has it. If that is empty, it holds only about maxLoadedBytes of them at a time:
+// a rebuild merges many batches, and release 0.5.0 may have left a pending one of any size.
+func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
+	if len(previousRows) > 0 {
+		return applyPart(ctx, q, changes, previousRows)
+	}
+	parts, err := splitChanges(ctx, q, changes)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		if err := applyPart(ctx, q, part, map[string]row{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitChanges ends each part with the row that takes the objects that it replaces above maxLoadedBytes.
+func splitChanges(ctx context.Context, q sqldb.Querier, changes changeSet) (parts []changeSet, err error) {
+	rowKeys := make([]any, len(changes.Rows))
+	for rowIndex, changedRow := range changes.Rows {
+		rowKeys[rowIndex] = []byte(changedRow.Key)
+	}
+	sizesByKey, err := measureObjects(ctx, q, rowKeys)
+	if err != nil {
+		return nil, err
+	}
+	var startIndex int
+	var sizeBytes int64
+	for rowIndex, changedRow := range changes.Rows {
+		if sizeBytes > maxLoadedBytes {
+			parts = append(parts, changeSet{Rows: changes.Rows[startIndex:rowIndex]})
+			startIndex, sizeBytes = rowIndex, 0
+		}
+		sizeBytes += sizesByKey[changedRow.Key]
+	}
+	changes.Rows = changes.Rows[startIndex:]
+	return append(parts, changes), nil
+}
+
+func applyPart(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
+	if err := loadRows(ctx, q, changes.listRowKeys(), previousRows); err != nil {
 		return err
 	}
 	deltas, err := computeCounterDeltas(changes, previousRows)

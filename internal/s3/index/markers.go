@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,6 +65,16 @@ func (s *storage) requireAllBatches(ctx context.Context, current head) error {
 	inventory, err := s.readInventory(ctx, nil)
 	if err != nil {
 		return err
+	}
+	// A video that the database names is no batch that it lacks.
+	database := verifiedDatabase{s.database, current.getVersion()}
+	for _, tableName := range []string{"s3_journal", "s3_videos"} {
+		unreadableIDs := slices.Sorted(maps.Keys(inventory.unreadableErrors))
+		knownIDs, err := queryVideoIDs(ctx, database, "SELECT video_id FROM "+tableName+" WHERE video_id %s", unreadableIDs)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(inventory.unreadableErrors, func(videoID string, _ error) bool { return knownIDs[videoID] })
 	}
 	if err := inventory.requireReadable(time.Time{}); err != nil {
 		return err

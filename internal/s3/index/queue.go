@@ -84,6 +84,9 @@ func (q *requestQueue) receiveSubmissions(ctx context.Context, database sqldb.Qu
 		if err := scan(&stored); err != nil {
 			return err
 		}
+		if !bytes.HasPrefix(stored, []byte{checksumTag}) {
+			return nil // A gateway of release 0.5.0 has forwarded these just after the migration, and answers 503.
+		}
 		joined, err := removeChecksum("s3_requests", stored)
 		if err != nil {
 			return err

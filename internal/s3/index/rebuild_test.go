@@ -309,3 +309,31 @@ func TestRebuiltDatabaseHidesABatchThatMayNotBeDurable(t *testing.T) {
 		requireError(t, err, errInheritedBatch)
 	})
 }
+
+func TestRebuildFollowsATakeoverWhoseMarkersAreGone(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "text")
+		requireSuccess(t, f.Close())
+		// A takeover has deleted the owner marker. Its own markers may have a lower epoch, or be deleted too.
+		_, err := f.deleteVideos(t.Context(), append(f.getHead().OwnerMarkerIDs, f.getHead().TiebreakerIDs[0]...))
+		requireSuccess(t, err)
+		f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil)).putObject("other", "text")
+	})
+}
+
+func TestMarkersAreReplacedDespiteALostSegment(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "text")
+		requireSuccess(t, f.Close())
+		store := damagedStore{damagedStore{f.videos, f.getHead().MarkerIDs[0]}, f.listJournalVideos(journal.KindSegment)[0].ID}
+		options := buildOptions(f.options.Database, store)
+		_, err := ReplaceMarkers(t.Context(), options)
+		requireSuccess(t, err)
+		f = f.openProcess(options)
+		f.putObject("other", "text")
+		requireSuccess(t, f.WriteCheckpoint(t.Context()))
+		f.requireEqualRebuild()
+	})
+}

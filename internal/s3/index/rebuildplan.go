@@ -214,10 +214,10 @@ func (p *rebuildPlan) checkEnd(videos []journal.Video, ends branchEnds, branch j
 	if p.isComplete(branch) {
 		return nil
 	}
-	// Only a takeover deletes the next marker without a segment.
-	mayBeLast := p.isOutdated || !p.options.Until.IsZero() || ends.states[branch.BatchID].NextMarkerID == ""
+	// Only a takeover deletes the next marker without a segment, and it deletes the owner marker first.
+	_, hasOwnerMarker := p.markers[ends.states[branch.BatchID].OwnerMarkerID]
+	mayBeLast := p.isOutdated || !p.options.Until.IsZero() || !hasOwnerMarker
 	for _, video := range videos {
-		mayBeLast = mayBeLast || video.Kind == journal.KindTiebreaker && video.Epoch >= branch.Lineage.Term
 		// A marker proves that the parent of its batch was durable.
 		isLater := video.Kind == journal.KindMarker && video.Epoch >= branch.Epoch && video.Sequence-1 > branch.Sequence
 		isOfOtherBranch := func(other journal.Branch) bool {

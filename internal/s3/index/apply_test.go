@@ -1,0 +1,32 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestLargeChangeSetIsAppliedInParts(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		object := uploadObject(f.videos.Store, "text")
+		for range maxLoadedBytes / 4 / MaxInlineBytes {
+			object.Extents = append(object.Extents, Extent{SizeBytes: MaxInlineBytes, Inline: make([]byte, MaxInlineBytes)})
+			object.SizeBytes += MaxInlineBytes
+		}
+		object.Version = f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: "0", Object: object}}, nil).Version
+		var changes changeSet
+		for keyIndex := range 9 {
+			if keyIndex > 0 {
+				f.submitRequest(buildCopy(fmt.Sprint(keyIndex), "0", &object), nil)
+			}
+			rowKey := encodeObjectKey(f.validation.Load().findBucketID(testBucket), fmt.Sprint(keyIndex))
+			changes.Rows = append(changes.Rows, row{Key: rowKey})
+		}
+		parts, err := splitChanges(t.Context(), f.database, changes)
+		requireSuccess(t, err)
+		requireEqual(t, "partCount", len(parts), 3)
+		requireSuccess(t, applyChanges(t.Context(), f.database, changes, map[string]row{}))
+		f.requireUsage(Usage{})
+		f.collectAllGarbage(0)
+	})
+}
