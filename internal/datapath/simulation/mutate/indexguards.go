@@ -203,6 +203,26 @@ func listIndexGuards() []guard {
 			"TestSQLiteConformance/WriterDecidesOrphans",
 		},
 		{
+			"the S3 index verifies the keys beside an absent row", indexDirectory + "rowtable.go",
+			"if adjacent != nil {", "if false {",
+			"TestFlippedKeyGivesNoWrongResult",
+		},
+		{
+			"the S3 index verifies the content of a row", indexDirectory + "rowtable.go",
+			"if !hasContent {", "if true {",
+			"TestSQLiteDamage/Content",
+		},
+		{
+			"the S3 index keeps every copy of a segment after a rebuild", indexDirectory + "rebuild.go",
+			"replayedBatchIDs[video.BatchID] ||", "",
+			"TestRebuildKeepsEveryCopyOfASegment",
+		},
+		{
+			"the S3 index serves no rebuilt row that may not be durable", indexDirectory + "inherited.go",
+			"p.state.InheritedSequence = last.Sequence", "",
+			"TestRebuiltDatabaseHidesABatchThatMayNotBeDurable",
+		},
+		{
 			"the S3 index journals a pause", indexDirectory + "protocol.go",
 			"&segmentState{s.Lineage, s.CollectionPausedUntilMillis,", "&segmentState{s.Lineage, 0,",
 			"TestSQLiteConformance/PauseSurvivesRebuild",
