@@ -108,6 +108,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Failover of the S3 index's database](s3-index-failover.md)
 - [Read leases for the S3 index](s3-index-leases.md)
 - [One history for the S3 index](s3-index-histories.md)
+- [Checksums in the S3 index](s3-index-checksums.md)
 - [The speed of the S3 index](s3-index-speed.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)

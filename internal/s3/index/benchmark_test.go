@@ -80,7 +80,9 @@ func measureIndex(b *testing.B, gateways ...*fixture) {
 	}
 	reportRate("checkpoint-names/s", nameCount, func() { requireSuccess(b, f.WriteCheckpoint(ctx)) })
 	reportRate("rebuilt-names/s", nameCount, func() {
-		_, report := f.rebuildCopy()
+		// The benchmark only issues the IDs of its extents.
+		report, err := Rebuild(ctx, buildOptions(f.createDatabase(b), f.videos), RebuildOptions{AllowsMissingExtents: true})
+		requireSuccess(b, err)
 		requireEqual(b, "objectCount", report.ObjectCount, int64(nameCount))
 	})
 }

@@ -203,6 +203,11 @@ func (x *Index) releaseResources() error {
 }
 
 func (x *Index) startLoops(ctx context.Context) error {
+	if x.options.IsGateway {
+		if err := x.migrateSchema(ctx); err != nil {
+			return err
+		}
+	}
 	if _, err := readVerifiedHead(ctx, x.database, x.key); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
 func (s *storage) initializeDatabase(ctx context.Context) error {
 	requireNoIndex := func(q sqldb.Querier) error {
 		switch _, err := readVerifiedHead(ctx, q, s.key); {
-		case err == nil:
+		case err == nil || errors.Is(err, errEarlierSchema):
 			return ErrInitialized
 		case errors.Is(err, ErrNotInitialized):
 			return nil

@@ -2,18 +2,31 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// migrateFromSchema1 converts the tables of release 0.5.0 in one transaction, so an interruption changes nothing.
-// If q is not a Database, it is that transaction.
-func migrateFromSchema1(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
-	if database, isDatabase := q.(sqldb.Database); isDatabase {
-		return sqldb.RunLongTransaction(ctx, database, func(q sqldb.Querier) error { return migrateFromSchema1(ctx, q, key) })
+var errEarlierSchema = errors.New("the database has the schema of an earlier release: stop its gateways, and start one " +
+	"of this release, which migrates it, or run `coralreel-s3 rebuild --replace`")
+
+// migrateSchema converts the tables of release 0.5.0 in one transaction, so an interruption changes nothing. That
+// stops the gateways of that release, so a command, which a timer may start, never does it.
+func (s *storage) migrateSchema(ctx context.Context) error {
+	version, err := readSchemaVersion(ctx, s.database, s.key)
+	if err != nil || version == schemaVersion {
+		return err
 	}
+	err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) error { return migrateFromSchema1(ctx, q, s.key) })
+	if err != nil {
+		return fmt.Errorf("migrate the database: version=%d nextVersion=%d: %w", version, schemaVersion, err)
+	}
+	return nil
+}
+
+func migrateFromSchema1(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
 	// The statements of a running gateway lock s3_head before any other table. SQLite has locked the whole file.
 	if q.GetEngine() == sqldb.PostgreSQL {
 		if _, err := q.Execute(ctx, "LOCK TABLE s3_schema, s3_head"); err != nil {

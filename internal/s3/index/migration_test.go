@@ -18,6 +18,7 @@ var migrationCases = map[string]func(testing.TB, *schema1Index){
 	"Interruption":      testInterruptedMigration,
 	"ConcurrentOpening": testConcurrentMigrations,
 	"DiscardedSegments": testSchema1DiscardedSegments,
+	"Commands":          testCommandsDoNotMigrate,
 	"WrongKey":          testMigrationNeedsTheKey,
 	"FormerWriter":      testMigrationFencesFormerWriter,
 	"Replacement":       testRebuildReplacesSchema1,
@@ -134,7 +135,7 @@ func (d failingDatabase) RunTransaction(ctx context.Context, body func(sqldb.Que
 func testInterruptedMigration(t testing.TB, s *schema1Index) {
 	statementCount := 0
 	for ; ; statementCount++ {
-		_, err := readVerifiedHead(t.Context(), failingDatabase{s.database, statementCount}, s.key)
+		err := (&storage{database: failingDatabase{s.database, statementCount}, key: s.key}).migrateSchema(t.Context())
 		if !errors.Is(err, errInjected) {
 			requireSuccess(t, err)
 			break
@@ -151,7 +152,7 @@ func testConcurrentMigrations(t testing.TB, s *schema1Index) {
 	errs := make([]error, 4)
 	var migrations sync.WaitGroup
 	for migrationIndex := range errs {
-		migrations.Go(func() { _, errs[migrationIndex] = readVerifiedHead(t.Context(), s.database, s.key) })
+		migrations.Go(func() { errs[migrationIndex] = s.migrateSchema(t.Context()) })
 	}
 	migrations.Wait()
 	requireSuccess(t, errors.Join(errs...))
@@ -161,8 +162,7 @@ func testConcurrentMigrations(t testing.TB, s *schema1Index) {
 func testMigrationNeedsTheKey(t testing.TB, s *schema1Index) {
 	otherKey, err := journal.NewKey([]byte(strings.Repeat("k", 32)))
 	requireSuccess(t, err)
-	_, err = readVerifiedHead(t.Context(), s.database, otherKey)
-	requireError(t, err, ErrWrongKey)
+	requireError(t, (&storage{database: s.database, key: otherKey}).migrateSchema(t.Context()), ErrWrongKey)
 	s.requireVersion(t, 1)
 }
 
@@ -171,8 +171,7 @@ func testMigrationFencesFormerWriter(t testing.TB, s *schema1Index) {
 	const formerWriterID = 7
 	_, err := s.database.Execute(t.Context(), "UPDATE s3_head SET writer_id = ?", formerWriterID)
 	requireSuccess(t, err)
-	_, err = readVerifiedHead(t.Context(), s.database, s.key)
-	requireSuccess(t, err)
+	requireSuccess(t, s.migrateSchema(t.Context()))
 	var writerID int64
 	var state []byte
 	_, err = sqldb.QueryRow(t.Context(), s.database, "SELECT writer_id, state FROM s3_head", nil, &writerID, &state)
@@ -180,4 +179,14 @@ func testMigrationFencesFormerWriter(t testing.TB, s *schema1Index) {
 	if err := decodeValue(state, &headState{}); writerID == formerWriterID || err == nil {
 		t.Errorf("writerID=%d decodeError=%v, expected neither a lease nor a state that the former release decodes", writerID, err)
 	}
+}
+
+func testCommandsDoNotMigrate(t testing.TB, s *schema1Index) {
+	s.options.IsGateway = false
+	_, err := Open(t.Context(), s.options)
+	requireError(t, err, errEarlierSchema)
+	_, err = Rebuild(t.Context(), s.options, RebuildOptions{})
+	requireError(t, err, errEarlierSchema)
+	requireError(t, Initialize(t.Context(), s.options), ErrInitialized)
+	s.requireVersion(t, 1)
 }

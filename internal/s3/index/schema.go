@@ -75,16 +75,14 @@ func insertSchemaVersion(ctx context.Context, q sqldb.Querier, key *journal.Key)
 	return err
 }
 
-// readVerifiedHead returns the head, after it has checked names.key, and migrated an earlier schema.
+// readVerifiedHead returns the head, after it has checked the schema's version and names.key.
 func readVerifiedHead(ctx context.Context, q sqldb.Querier, key *journal.Key) (head, error) {
 	version, err := readSchemaVersion(ctx, q, key)
 	if err != nil {
 		return head{}, err
 	}
-	if version == 1 {
-		if err := migrateFromSchema1(ctx, q, key); err != nil {
-			return head{}, fmt.Errorf("migrate the database: version=%d nextVersion=%d: %w", version, schemaVersion, err)
-		}
+	if version < schemaVersion {
+		return head{}, fmt.Errorf("%w: version=%d expectedVersion=%d", errEarlierSchema, version, schemaVersion)
 	}
 	return readHead(ctx, q)
 }
