@@ -736,7 +736,7 @@ components:
         unreachable_fragments: *fragments
         missing_fragments: *fragments # Their holders answered that they lack them.
         unreadable_reason: {type: string, description: Absent if there is a replica or there are enough fragments}
-        isolated: {type: boolean, description: "The holders of at most one region answer, so the other regions may serve a video that has an unreadable_reason"}
+        isolated: {type: boolean, description: "No node of another region answers, so the other regions may serve a video that has an unreadable_reason"}
     Explanation:
       allOf:
         - $ref: "#/components/schemas/Placement"
@@ -926,8 +926,8 @@ components:
                   version: {type: string}
                   newest_format_version: &newestFormatVersion {type: integer, description: "The highest that the process supports. Absent if it is silent, or runs release 0.4.0"}
                   unconfirmed_copy: {type: boolean, description: "Its directories are copies, and it has not caught up since"}
-                  safe_to_stop: {type: boolean, description: "No video is at risk without this machine, and the node can restart"}
-                  unsafe_to_stop_reason: {type: string, description: Why the node could not serve after a restart}
+                  safe_to_stop: {type: boolean, description: "Without this machine no video is at risk and writes continue, and the node can restart"}
+                  unsafe_to_stop_reason: {type: string, description: "Why writes would fail without the node, or why it could not serve after a restart"}
                   certificates: &certificates
                     type: array
                     items:

@@ -65,7 +65,8 @@ func detectUnreachableRegions(cluster *Cluster) Finding {
 		finding.Verdict = VerdictUnknown
 		finding.Summary = fmt.Sprintf("%s reaches neither %s, so its own region is probably cut off. Uploads and cold reads fail through it.",
 			cluster.ReportedBy, strings.Join(regions, " nor "))
-		finding.FirstStep = "Restart no node. Ask a node of another region; if it answers, send this region's clients there and repair the network."
+		finding.FirstStep = "Restart no node that is running. Ask a node of another region; if it answers, send this region's clients there and repair the network. " +
+			"If none answers, start the stopped machines and nodes of the other regions."
 		return finding
 	}
 	if cluster.AtRiskVideos > 0 {
@@ -73,7 +74,8 @@ func detectUnreachableRegions(cluster *Cluster) Finding {
 	}
 	region := regions[0]
 	if slices.ContainsFunc(cluster.Links, func(link Link) bool { return link.State == LinkConnected && slices.Contains(link.Regions[:], region) }) {
-		finding.Summary = fmt.Sprintf("Region %s does not answer %s, but it is running: it answers other nodes.", region, cluster.ReportedBy)
+		finding.Summary = fmt.Sprintf("Region %[1]s does not answer %[2]s, but it is running: it answers other nodes. "+
+			"The verdict and the counts are the view of %[2]s, without the records in %[1]s.", region, cluster.ReportedBy)
 		finding.FirstStep = fmt.Sprintf("Restart no node. Repair the network between %s and %s.", cluster.ReportedBy, region)
 		return finding
 	}
@@ -139,13 +141,18 @@ func detectRefusedUploads(cluster *Cluster) Finding {
 	return finding
 }
 
-func detectCutLinks(cluster *Cluster) Finding {
-	var links []string
+// listCutLinks describes each as "between A and B".
+func (cluster *Cluster) listCutLinks() (links []string) {
 	for _, link := range cluster.Links {
 		if link.State == LinkCut {
 			links = append(links, "between "+link.Regions[0]+" and "+link.Regions[1])
 		}
 	}
+	return links
+}
+
+func detectCutLinks(cluster *Cluster) Finding {
+	links := cluster.listCutLinks()
 	if len(links) == 0 {
 		return Finding{}
 	}

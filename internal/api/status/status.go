@@ -79,10 +79,10 @@ type Node struct {
 	Cell        int    `json:"cell"`
 	Version     string `json:"version,omitempty"`
 	IsReachable bool   `json:"reachable"`
-	// IsSafeToStop means that every video still satisfies the durability rule without this machine, and that
-	// the node can serve again afterwards.
+	// IsSafeToStop means that every video still satisfies the durability rule without this machine, that uploads,
+	// deletes and demotions continue, and that the node can serve again afterwards.
 	IsSafeToStop bool `json:"safe_to_stop"`
-	// UnsafeToStopReason is set if the node could not serve again. Otherwise that of Health applies.
+	// UnsafeToStopReason is set if writes would fail, or if the node could not serve again. Otherwise that of Health applies.
 	UnsafeToStopReason string `json:"unsafe_to_stop_reason,omitempty"`
 	// IsSlow means that most of its neighbors get late answers to their reads.
 	IsSlow bool `json:"slow,omitempty"`
@@ -111,7 +111,7 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	collected <- surveyed.reports
 	cluster := summarizeSurvey(surveyed)
 	probes.Wait()
-	cluster.Links = links
+	cluster.setLinks(links)
 	return cluster
 }
 
@@ -137,6 +137,7 @@ func summarizeSurvey(surveyed survey) Cluster {
 	cluster.addNodes(view.Map, members, reports, func(machine int) bool {
 		return isMapCurrent && cluster.AtRiskVideos == 0 && !isMachineCritical[machine]
 	})
+	cluster.markWriteCriticalNodes(view.Map, members, findWriteCriticalMachines(view.Map, reports, healths))
 	cluster.markUnrestartableNodes()
 	cluster.machinePartition = partitionMachines(view.Map)
 	cluster.Cells = summarizeCells(view.Map, members, reports)
