@@ -34,7 +34,7 @@ type Placement struct {
 	UnreachableFragments []FragmentLocation `json:"unreachable_fragments,omitempty"`
 	// UnreadableReason is empty if there is a replica or there are enough fragments.
 	UnreadableReason string `json:"unreadable_reason,omitempty"`
-	// IsIsolated means that the holders of at most one region answer. UnreadableReason then applies only to
+	// IsIsolated means that no node of another region answers. UnreadableReason then applies only to
 	// the reporting node, because the other two regions may be serving the video.
 	IsIsolated bool `json:"isolated,omitempty"`
 }
@@ -74,14 +74,14 @@ func inspectPlacement(ctx context.Context, view peer.View, id videoid.ID) (Place
 	requests := peer.BuildRequests(view.GetHolders(id.GetGroup(), view.GetAllSlots(id.GetGroup())), &wire.InspectRequest{IDs: []videoid.ID{id}})
 	isCommitted, isSilent := false, map[clustermap.NodeIndex]bool{}
 	var found clustermap.SlotSet
-	answeringRegions := map[string]bool{}
+	reachesOtherRegion := false
 	for reply := range peer.Broadcast(ctx, view, wire.Inspect, requests, peer.Options{Timeout: callTimeout}) {
 		location := locateNode(view.Map, reply.Node)
 		if reply.Err != nil || len(reply.Response.Holdings) != 1 {
 			isSilent[reply.Node], placement.UnreachableHolders = true, append(placement.UnreachableHolders, location)
 			continue
 		}
-		answeringRegions[location.Region] = true
+		reachesOtherRegion = reachesOtherRegion || view.Nodes[reply.Node].Region != view.Region
 		holding := reply.Response.Holdings[0]
 		if holding.Status == wire.StatusDeleted {
 			return Placement{}, videoid.ErrDeleted
@@ -107,13 +107,22 @@ func inspectPlacement(ctx context.Context, view peer.View, id videoid.ID) (Place
 	if isCommitted || found != 0 && len(placement.Replicas) == 0 {
 		placement.addAbsentFragments(view.Map, view.Groups[id.GetGroup()].Slots, view.GetAllSlots(id.GetGroup())&^found, isSilent)
 	}
-	placement.IsIsolated = len(answeringRegions) <= 1
+	placement.IsIsolated = !reachesOtherRegion && !pingOtherRegions(ctx, view, isSilent)
 	placement.UnreadableReason = placement.explainUnreadable(found.Count())
 	for _, locations := range [][]Location{placement.Replicas, placement.UnreachableHolders} {
 		slices.SortFunc(locations, func(left, right Location) int { return cmp.Compare(left.Node, right.Node) })
 	}
 	slices.SortFunc(placement.Fragments, func(left, right FragmentLocation) int { return cmp.Compare(left.Index, right.Index) })
 	return placement, nil
+}
+
+// pingOtherRegions reports whether a sample of their nodes, other than those of isSilent, has one that answers.
+func pingOtherRegions(ctx context.Context, view peer.View, isSilent map[clustermap.NodeIndex]bool) (isAnswered bool) {
+	members := slices.DeleteFunc(slices.Clone(view.ListMembers()), func(node clustermap.NodeIndex) bool {
+		return view.Nodes[node].Region == view.Region || isSilent[node] || !view.IsResponsive(node)
+	})
+	answering, err := pingNodes(ctx, view, &wire.NodeList{Nodes: selectSample(view.Map, members, nil)})
+	return err == nil && len(answering.Nodes) > 0
 }
 
 func locateNode(clusterMap *clustermap.Map, node clustermap.NodeIndex) Location {

@@ -31,3 +31,23 @@ func TestExplanationCoversRegionWhoseOwnerFails(t *testing.T) {
 		}
 	})
 }
+
+func TestPlacementIsIsolatedOnlyIfNoOtherRegionAnswers(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, gateway := cluster.createColdVideo(), cluster.getProcess(cluster.getSpareNode(0))
+		requireIsolation := func(isExpected bool) {
+			actual, err := status.FindPlacement(gateway.ctx, gateway.dataPath.Network.GetView(), subject.id)
+			if err != nil || actual.UnreadableReason == "" || actual.IsIsolated != isExpected {
+				t.Errorf("isIsolated=%t isExpected=%t unreadableReason=%q err=%v", actual.IsIsolated, isExpected, actual.UnreadableReason, err)
+			}
+		}
+		cluster.crashNodes(cluster.getHolders(listSlotRange(1, clustermap.RegionCount*cluster.width)...)...)
+		requireIsolation(false)
+		for _, member := range cluster.listRunningSpareNodes() {
+			if member.region != 0 {
+				cluster.crashNodes(member)
+			}
+		}
+		requireIsolation(true)
+	})
+}
