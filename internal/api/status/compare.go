@@ -388,6 +388,7 @@ func (comparison *comparison) compareCommittedVideos(ctx context.Context, bucket
 // assessInspectedVideos returns the sum of their healths. After an error, the latest inspection of a video that may be in
 // progress is its bound.
 func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health groupHealth, err error) {
+	comparison.markLaggingHolders()
 	videos, startedAt, isConfirmed := comparison.inspected, time.Now(), false
 	for delay := minReinspectionDelay; ; delay *= 2 {
 		var unsettled groupHealth
@@ -420,6 +421,24 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 	}
 }
 
+// markLaggingHolders marks each working holder that lacks only what writes in progress may explain: a few of the inspected
+// videos, all with a replica. A repair queue is estimated from digests, so such writes can be all that it counts.
+func (comparison *comparison) markLaggingHolders() {
+	missingCounts, lacksColdVideo := map[clustermap.NodeIndex]int{}, map[clustermap.NodeIndex]bool{}
+	for _, video := range comparison.inspected {
+		if layout := comparison.getLayout(video); layout != nil && comparison.assessVideo(layout).degradedCount > 0 {
+			for _, member := range comparison.findIncompleteHolders(layout) {
+				missingCounts[member.node]++
+				lacksColdVideo[member.node] = lacksColdVideo[member.node] || !layout.hasRecord(replicaRecord)
+			}
+		}
+	}
+	for index := range comparison.holders {
+		member := &comparison.holders[index]
+		member.mayBeLagging = member.served != 0 && !member.hasStalledDisk && missingCounts[member.node] <= maxCheapVideos && !lacksColdVideo[member.node]
+	}
+}
+
 // mayBeInProgress reports whether a write in progress may explain what a video lacks. Holders with a visible fault take
 // writes too, so a video with a replica gets every inspection before it counts as at risk.
 // No write changes the counts of a video that is not at risk, and that lacks the record of a holder which serves nothing.
@@ -430,6 +449,6 @@ func (group *groupHolders) mayBeInProgress(layout videoLayout) bool {
 	}
 	needsConfirmation := isAtRisk && layout.hasRecord(replicaRecord)
 	return slices.ContainsFunc(incomplete, func(member holder) bool {
-		return !member.hasVisibleFault || needsConfirmation && member.served != 0
+		return !member.hasVisibleFault || member.mayBeLagging || needsConfirmation && member.served != 0
 	})
 }

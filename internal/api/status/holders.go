@@ -30,6 +30,7 @@ type holder struct {
 	// hasVisibleFault means that it is known to lack records, so a write in progress need not explain a missing one.
 	hasVisibleFault bool
 	hasStalledDisk  bool
+	mayBeLagging    bool // Set by markLaggingHolders. It overrides hasVisibleFault for single videos.
 }
 
 // groupHolders are the holders of one group. It is not safe for concurrent use.
