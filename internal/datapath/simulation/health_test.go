@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 func TestStatusSeesEveryLink(t *testing.T) {
@@ -57,6 +58,22 @@ func TestStatusCountsUnreadableVideos(t *testing.T) {
 		}
 		cluster.startNodes(stopped...)
 		cluster.finishScenario()
+	})
+}
+
+// A pin skips the candidates whose calls have timed out, and they are not stalled if they no longer answer at all.
+func TestPinInIsolatedRegionReportsUnreachableCandidates(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, gateway := cluster.createColdVideo(), cluster.getSpareNode(0)
+		cluster.isolateRegion(0)
+		time.Sleep(time.Minute)
+		view := cluster.getProcess(gateway).dataPath.Network.GetView()
+		for _, holder := range cluster.getHolders(3, 4, 5, 6, 7, 8) {
+			view.RecordStatus(holder.index, wire.StatusStalled)
+		}
+		if err := cluster.pinVideo(gateway, subject, time.Hour, 0); !errors.Is(err, wire.StatusUnreachable.GetError()) {
+			t.Errorf("err=%v, expected unreachable candidates", err)
+		}
 	})
 }
 

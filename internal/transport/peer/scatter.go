@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -24,8 +25,8 @@ type scatter[Request, Response any, Result wire.Result[Result]] struct {
 // Scatter runs the batch, and yields one result per target. A failed call yields its GetCallStatus.
 //
 // With IsSufficient it does not wait for the slowest node. Once every video can proceed, the other
-// nodes get GetGracePeriod. They then yield wire.StatusStalled, and later batches skip them
-// wherever the others suffice.
+// nodes get GetGracePeriod. They then yield wire.StatusStalled, or wire.StatusUnreachable if they are down, and later
+// batches skip them wherever the others suffice.
 func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
 	run := &scatter[Request, Response, Result]{
 		Batch: batch, view: view, targetsByNode: map[clustermap.NodeIndex][]Target{},
@@ -112,7 +113,15 @@ func (run *scatter[Request, Response, Result]) yieldUntilSufficient(calls iter.S
 			run.skipPendingNodes(replies)
 		}
 	}
-	run.yieldResults(run.skippedTargets, nil, wire.StatusStalled, yield)
+	for _, target := range run.skippedTargets {
+		status := wire.StatusStalled
+		if run.view.GetHealth(run.view.GetNode(run.IDs[target.Index].GetGroup(), target.Slot)) == health.Down {
+			status = wire.StatusUnreachable // As a call would have ended.
+		}
+		if !run.yieldResults([]Target{target}, nil, status, yield) {
+			return
+		}
+	}
 }
 
 func (run *scatter[Request, Response, Result]) canProceed(index int) bool {
