@@ -19,10 +19,25 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/coralreel/coralreel/internal/api/admin/admintest"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 const bannerText = `document.getElementById("cluster-health").innerText`
+
+// bannerContrast is the contrast ratio, by WCAG 2, of the banner's verdict.
+const bannerContrast = `(() => {
+	const context = new OffscreenCanvas(1, 1).getContext("2d");
+	const [text, background] = [["#cluster-health strong", "color"], ["#cluster-health", "backgroundColor"]].map(([selector, property]) => {
+		context.fillStyle = getComputedStyle(document.querySelector(selector))[property];
+		context.fillRect(0, 0, 1, 1);
+		const [red, green, blue] = [...context.getImageData(0, 0, 1, 1).data].map((byte) => ((byte / 255 + 0.055) / 1.055) ** 2.4);
+		return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+	});
+	return Math.max(text / background, background / text);
+})()`
 
 func (b browser) requireSuccess(err error) {
 	b.Helper()
@@ -61,19 +76,20 @@ func (b browser) requireNoText(unexpectedTexts ...string) {
 	}
 }
 
+func demoteVideo(t *testing.T, cluster *admintest.Cluster, id string) error {
+	if response, body := cluster.CallAdmin(t, http.MethodPost, "/v1/videos/"+id+"/demote", cluster.Token, nil); response.StatusCode != http.StatusOK {
+		return errors.New(body)
+	}
+	return nil
+}
+
 // TestFaults shares one cluster. Each case starts on the overview of east-0, and leaves the cluster healthy.
 func TestFaults(t *testing.T) {
 	t.Parallel()
 	// The limits keep the free space of the test machine out of the verdict.
 	cluster := admintest.Start(t, devcluster.Options{Settings: []string{"storage.fast_limit_bytes=16MiB", "storage.capacity_limit_bytes=16MiB"}})
 	id, _ := cluster.UploadVideo(t, 2_000_000)
-	demoteVideo := func() error {
-		if response, body := cluster.CallAdmin(t, http.MethodPost, "/v1/videos/"+id.String()+"/demote", cluster.Token, nil); response.StatusCode != http.StatusOK {
-			return errors.New(body)
-		}
-		return nil
-	}
-	admintest.WaitUntil(t, demoteVideo)
+	admintest.WaitUntil(t, func() error { return demoteVideo(t, cluster, id.String()) })
 	for _, testCase := range []struct {
 		name string
 		run  func(b browser, cluster *admintest.Cluster, videoHash string)
@@ -85,6 +101,8 @@ func TestFaults(t *testing.T) {
 		{"quorum", testQuorumIsLost},
 		{"disk", testDiskFails},
 		{"unreadable video", testVideoIsUnreadable},
+		{"partial sums", testSumsArePartial},
+		{"video page", testVideoPageFollowsCluster},
 		{"full disks", testDisksAreFull},
 	} {
 		if !t.Run(testCase.name, func(t *testing.T) {
@@ -152,8 +170,11 @@ func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {
 
 func testFarLinkIsCut(b browser, cluster *admintest.Cluster, _ string) {
 	b.requireSuccess(cluster.Cut(b.Context(), "central", "west"))
-	b.waitForBanner("Degraded", "between central and west", "Repair the network")
+	b.waitForBanner("Degraded", "between central and west", "Repair the network", "Safe to stop: no node")
 	b.saveScreenshot("link")
+	b.waitForValue(bannerContrast+" >= 4.5", "true")
+	b.signIn(cluster.Nodes[6].AdminURL, cluster.Token)
+	b.waitForBanner("Region central does not answer west-0", "the view of west-0")
 	b.requireSuccess(cluster.Heal(b.Context()))
 }
 
@@ -174,7 +195,7 @@ func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
 	b.saveScreenshot("promotion")
 
 	b.signIn(cluster.Nodes[6].AdminURL, cluster.Token)
-	b.waitForBanner("Unknown", "west-0 reaches neither east nor central", "Restart no node")
+	b.waitForBanner("Unknown", "west-0 reaches neither east nor central", "Restart no node", "If none answers, start the stopped")
 	b.saveScreenshot("isolated")
 
 	// At width 3 a region reads a cold video by itself, unless it lacks a node.
@@ -183,6 +204,7 @@ func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
 	b.waitForText("The other regions may be serving it")
 	b.requireNoText("Unreadable")
 	b.saveScreenshot("isolated-video")
+	b.waitForValue(`document.querySelector("#cluster-health .links a")?.href`, videoHash)
 	b.requireSuccess(cluster.Resume(b.Context(), "west-2"))
 	b.requireSuccess(cluster.Heal(b.Context()))
 }
@@ -224,6 +246,45 @@ func testVideoIsUnreadable(b browser, cluster *admintest.Cluster, videoHash stri
 	b.waitForBanner("Unavailable", "1 video cannot be read")
 	b.saveScreenshot("overview")
 	b.requireSuccess(cluster.Restart(b.Context(), stopped...))
+}
+
+func testSumsArePartial(b browser, cluster *admintest.Cluster, _ string) {
+	b.evaluateText(`document.getElementById("node-measure").value = "reads"`)
+	b.waitForText("counted per region")
+	b.requireNoText("≥")
+	b.requireSuccess(cluster.Kill(b.Context(), "west-1"))
+	for _, selector := range []string{"#storage", "#progress", "#regions > :last-child"} {
+		b.waitForValue(`document.querySelector("`+selector+`").innerText`, "≥")
+	}
+	b.requireSuccess(cluster.Kill(b.Context(), "east-0"))
+	b.waitForValue(`document.getElementById("legend").innerText`, "– reads/s")
+	b.requireSuccess(cluster.Restart(b.Context(), "east-0", "west-1"))
+}
+
+func testVideoPageFollowsCluster(b browser, cluster *admintest.Cluster, videoHash string) {
+	b.typeText("#video-query", cluster.Nodes[0].URL+readurl.PathPrefix+strings.Repeat("A", 144)+".mp4\r")
+	b.waitForText("token of a private URL")
+
+	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.waitForText("fragments only")
+	b.runActions(chromedp.Click(chromedp.CSS("#promote")))
+	b.waitForText("Promoted in every region")
+	b.waitForText("replicas where it is watched")
+	admintest.WaitUntil(b.T, func() error { return demoteVideo(b.T, cluster, strings.TrimPrefix(videoHash, "#/videos/")) })
+	b.waitForText("fragments only")
+	b.requireNoText("Promoted in every region", "paused for the whole cluster")
+
+	controllers, err := membership.Connect(b.Context(), []string{cluster.Nodes[0].AdminURL}, cluster.Token)
+	b.requireSuccess(err)
+	setDemotionPaused := func(isPaused bool) {
+		admintest.WaitUntil(b.T, func() error {
+			_, err := controllers.SubmitChange(b.Context(), protocol.ChangeRequest{IsDemotionPaused: &isPaused, Apply: true})
+			return err
+		})
+	}
+	setDemotionPaused(true)
+	b.waitForText("paused for the whole cluster")
+	setDemotionPaused(false)
 }
 
 func testDisksAreFull(b browser, cluster *admintest.Cluster, _ string) {

@@ -154,7 +154,15 @@ export interface Explanation {
   missing_fragments?: FragmentLocation[];
   unreadable_reason?: string;
   isolated?: boolean;
+  demotion_paused?: boolean;
   regions: { region: string; policy: Policy }[];
+}
+
+/** The result of Promote or Demote. */
+export interface ActionOutcome {
+  text: string;
+  /** Whether text holds only while the video has replicas, or only while it has none. Undefined if it always holds. */
+  expectsReplicas?: boolean;
 }
 
 export interface PromotionResponse {

@@ -1,6 +1,6 @@
 // The admin API, and the token that it needs.
 
-/** @import { DiscoveredNode, Explanation, PromotionResponse, Status } from "../types.js" */
+/** @import { ActionOutcome, DiscoveredNode, Explanation, PromotionResponse, Status } from "../types.js" */
 
 const TOKEN_KEY = "coralreel.token";
 const QUERY_TIMEOUT_MILLISECONDS = 30_000;
@@ -70,18 +70,19 @@ export function fetchExplanation(id) {
   return callAdmin("GET", `videos/${encodeURIComponent(id)}/explanation`, QUERY_TIMEOUT_MILLISECONDS);
 }
 
-/** @param {string} id @returns {Promise<string>} The outcome. */
+/** @param {string} id @returns {Promise<ActionOutcome>} */
 export async function demoteVideo(id) {
   await callAdmin("POST", `videos/${encodeURIComponent(id)}/demote`, CHANGE_TIMEOUT_MILLISECONDS);
-  return "Demoted. Reads may promote it again.";
+  return { text: "Demoted. Reads may promote it again.", expectsReplicas: false };
 }
 
-/** @param {string} id @returns {Promise<string>} The outcome. */
+/** @param {string} id @returns {Promise<ActionOutcome>} */
 export async function promoteVideo(id) {
   /** @type {PromotionResponse} */
   const response = await callAdmin("POST", "promotions", CHANGE_TIMEOUT_MILLISECONDS, { ids: [id] });
-  if (response.promoted_count > 0) return "Promoted in every region for one half-life.";
-  return `${response.partly_promoted[id] ? "Partly" : "Not promoted:"} ${response.failures[id]}.`;
+  if (response.promoted_count > 0) return { text: "Promoted in every region for one half-life.", expectsReplicas: true };
+  if (response.partly_promoted[id]) return { text: `Partly ${response.failures[id]}.`, expectsReplicas: true };
+  return { text: `Not promoted: ${response.failures[id]}.` };
 }
 
 /**

@@ -24,9 +24,17 @@ export function formatBytes(sizeBytes) {
   return `${formatNumber(sizeBytes / 1000 ** exponent)} ${BYTE_UNITS[exponent]}`;
 }
 
-/** @param {number} usedBytes @param {number} availableBytes */
-export function formatUsage(usedBytes, availableBytes) {
-  return `${formatBytes(usedBytes)}, ${formatBytes(availableBytes)} free`;
+/**
+ * Marks a sum that lacks unreachable nodes as a lower bound.
+ * @param {number} value @param {(value: number) => string} format @param {boolean} isPartial
+ */
+export function formatSum(value, format, isPartial) {
+  return (isPartial && !Number.isNaN(value) ? "≥ " : "") + format(value);
+}
+
+/** @param {number} usedBytes @param {number} availableBytes @param {boolean} isPartial */
+export function formatUsage(usedBytes, availableBytes, isPartial) {
+  return `${formatSum(usedBytes, formatBytes, isPartial)}, ${formatSum(availableBytes, formatBytes, isPartial)} free`;
 }
 
 /** @param {number} seconds */

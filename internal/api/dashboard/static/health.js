@@ -67,5 +67,5 @@ function createDashboardLinks(status) {
 
 /** @param {NodeStatus} node */
 function createDashboardLink(node) {
-  return createLink(`${node.admin_url?.replace(/\/+$/, "")}/dashboard/`, node.name);
+  return createLink(`${node.admin_url?.replace(/\/+$/, "")}/dashboard/${location.hash}`, node.name);
 }

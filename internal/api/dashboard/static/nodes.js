@@ -1,7 +1,7 @@
 // The regions, with one square per node, and the details of the selected node.
 
 import { createElement, createFacts, getElement, updateContent } from "./dom.js";
-import { formatBytes, formatDuration, formatNumber, formatQuantity } from "./format.js";
+import { formatBytes, formatDuration, formatNumber, formatQuantity, formatSum } from "./format.js";
 import { createSpaceMeter, createTierMeters, getTierFraction } from "./overview.js";
 
 /** @import { Disk, Finding, NodeStatus, RegionStatus, Sample, Status } from "../types.js" */
@@ -44,7 +44,7 @@ function getMeasure(sample) {
       const maxRate = Math.max(0, ...[...(sample?.nodes.values() ?? [])].map((rates) => rates.reads));
       return {
         colorClass: "fast",
-        maxLabel: `${formatNumber(maxRate)} reads/s`,
+        maxLabel: `${formatNumber(sample?.nodes.size ? maxRate : Number.NaN)} reads/s`,
         getFraction: (node) => (sample?.nodes.get(node.name)?.reads ?? Number.NaN) / (maxRate || 1),
       };
     }
@@ -143,10 +143,13 @@ function createRegionFigures(region, nodes, describeNode, sample) {
     return [createFacts(["Fast tier", "Capacity tier", "Reads", "Sent to other regions"].map((label) => [label, "unknown"]))];
   }
   const rates = sample?.regions.get(region.name);
+  const isPartial = region.reachable_nodes < region.nodes;
+  const formatRate = (/** @type {number | undefined} */ rate, /** @type {(value: number) => string} */ format) =>
+    formatSum(rate ?? Number.NaN, format, isPartial);
   /** @type {[string, string][]} */
   const facts = [
-    ["Reads", `${formatNumber(rates?.reads ?? Number.NaN)}/s · p99 ${formatDuration(rates?.p99Seconds ?? Number.NaN)}`],
-    ["Sent to other regions", `${formatBytes(rates?.cross_region_sent_bytes ?? Number.NaN)}/s`],
+    ["Reads", `${formatRate(rates?.reads, formatNumber)}/s · p99 ${formatDuration(rates?.p99Seconds ?? Number.NaN)}`],
+    ["Sent to other regions", `${formatRate(rates?.cross_region_sent_bytes, formatBytes)}/s`],
   ];
   const faultyNodes = nodes.filter((node) => ["critical", "warning"].includes(describeNode(node)[0]));
   for (const [condition, members] of Map.groupBy(faultyNodes, (node) => describeNode(node)[1])) {
@@ -154,7 +157,7 @@ function createRegionFigures(region, nodes, describeNode, sample) {
     const rest = members.length > names.length ? ` and ${formatNumber(members.length - names.length)} more` : "";
     facts.push([condition, names.join(", ") + rest]);
   }
-  return [...createTierMeters(region), createFacts(facts)];
+  return [...createTierMeters(region, isPartial), createFacts(facts)];
 }
 
 /** @param {NodeStatus} node @param {Status} status @param {boolean} isCurrent */

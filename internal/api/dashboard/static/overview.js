@@ -1,7 +1,7 @@
 // The overview page, except for its health, regions and nodes.
 
 import { createChart, createElement, createFacts, createLink, createMeter, updateContent } from "./dom.js";
-import { formatBytes, formatDuration, formatLabel, formatNumber, formatQuantity, formatUsage } from "./format.js";
+import { formatBytes, formatDuration, formatLabel, formatNumber, formatQuantity, formatSum, formatUsage } from "./format.js";
 
 /** @import { HistoryEntry, Rates, Report, Status } from "../types.js" */
 
@@ -19,8 +19,8 @@ export function renderOverview(status, rates, history, isCurrent) {
   const coverage = `Traffic, storage and repair figures cover ${formatNumber(reachableCount)} of ${formatQuantity(status.nodes.length, "node")}.`;
   updateContent("coverage", ...(isPartial ? [new Text(`${coverage} Those of the others are unknown.`)] : []));
   renderTraffic(history, getRate, isPartial);
-  renderStorage(status);
-  renderProgress(status, getRate, isCurrent);
+  renderStorage(status, isPartial);
+  renderProgress(status, getRate, isCurrent, isPartial);
   renderHottest(status.totals.hottest_videos ?? []);
 }
 
@@ -28,7 +28,7 @@ export function renderOverview(status, rates, history, isCurrent) {
 function renderTraffic(history, getRate, isPartial) {
   const latestTime = history.at(-1)?.time ?? 0;
   /** @param {keyof Rates} name @param {(value: number) => string} format */
-  const formatRate = (name, format) => (isPartial && getRate(name) >= 0 && format !== formatDuration ? "≥ " : "") + format(getRate(name));
+  const formatRate = (name, format) => formatSum(getRate(name), format, isPartial && format !== formatDuration);
   /** @param {string} title @param {keyof Rates} name @param {(value: number) => string} format @param {string} unit @param {string} note */
   const createTile = (title, name, format, unit, note) =>
     createElement(
@@ -66,25 +66,25 @@ function getUsedFraction(usedBytes, availableBytes) {
 }
 
 /** @param {Node | string} label @param {number} usedBytes @param {number} availableBytes @param {"fast" | "capacity"} tier */
-export function createSpaceMeter(label, usedBytes, availableBytes, tier) {
+export function createSpaceMeter(label, usedBytes, availableBytes, tier, isPartial = false) {
   return createMeter(
     label,
-    formatUsage(usedBytes, availableBytes),
+    formatUsage(usedBytes, availableBytes, isPartial),
     getUsedFraction(usedBytes, availableBytes),
     tier === "fast" ? "fast" : "cold",
   );
 }
 
-/** @param {Report} report */
-export function createTierMeters(report) {
-  return [createTierMeter("Fast tier", report, "fast"), createTierMeter("Capacity tier", report, "capacity")];
+/** @param {Report} report @param {boolean} isPartial */
+export function createTierMeters(report, isPartial) {
+  return [createTierMeter("Fast tier", report, "fast", isPartial), createTierMeter("Capacity tier", report, "capacity", isPartial)];
 }
 
-/** @param {string} label @param {Report} report @param {"fast" | "capacity"} tier */
-function createTierMeter(label, report, tier) {
+/** @param {string} label @param {Report} report @param {"fast" | "capacity"} tier @param {boolean} isPartial */
+function createTierMeter(label, report, tier, isPartial) {
   return Number.isNaN(getTierFraction(report, tier))
     ? createMeter(label, "no working disk", Number.NaN, "unknown")
-    : createSpaceMeter(label, report[`${tier}_bytes`], report[`${tier}_available_bytes`], tier);
+    : createSpaceMeter(label, report[`${tier}_bytes`], report[`${tier}_available_bytes`], tier, isPartial);
 }
 
 /** Returns NaN for a tier without a working disk. @param {Report} report @param {"fast" | "capacity"} tier */
@@ -110,14 +110,14 @@ function formatVersions(status) {
     .join(", ");
 }
 
-/** @param {Status} status */
-function renderStorage(status) {
+/** @param {Status} status @param {boolean} isPartial */
+function renderStorage(status, isPartial) {
   const ratio = status.storage_ratio > 0 ? `${status.storage_ratio.toFixed(2)}×` : "–";
-  const formatCount = (/** @type {number} */ count) => (status.unassessed_groups > 0 ? "≥ " : "") + formatNumber(count);
+  const formatCount = (/** @type {number} */ count) => formatSum(count, formatNumber, status.unassessed_groups > 0);
   updateContent(
     "storage",
     createElement("div", "figure", ratio, createElement("small", "", " stored per byte of video")),
-    ...createTierMeters(status.totals),
+    ...createTierMeters(status.totals, isPartial),
     createFacts([
       ["Videos", formatCount(status.videos)],
       ["Hot", formatCount(status.hot_videos)],
@@ -142,20 +142,22 @@ function createLayoutMeter(status, isCurrent) {
   );
 }
 
-/** @param {Status} status @param {(name: keyof Rates) => number} getRate @param {boolean} isCurrent */
-function renderProgress(status, getRate, isCurrent) {
+/** @param {Status} status @param {(name: keyof Rates) => number} getRate @param {boolean} isCurrent @param {boolean} isPartial */
+function renderProgress(status, getRate, isCurrent, isPartial) {
   const { totals, control_plane: controlPlane } = status;
   /** A counter's total would fall whenever a node restarts. @param {keyof Rates} name @param {string} unit */
-  const formatRate = (name, unit) => `${formatNumber(getRate(name))} ${unit}/s`;
+  const formatRate = (name, unit) => `${formatSum(getRate(name), formatNumber, isPartial)} ${unit}/s`;
+  /** @param {number} count @param {string} noun */
+  const formatQueue = (count, noun) => formatSum(count, (value) => formatQuantity(value, noun), isPartial);
   updateContent(
     "progress",
     createLayoutMeter(status, isCurrent),
     createFacts([
-      ["Repair queue", formatQuantity(totals.repair_queue_records, "record")],
+      ["Repair queue", formatQueue(totals.repair_queue_records, "record")],
       ["Repair", formatRate("repaired_records", "records")],
-      ["Demotion queue", `${formatQuantity(totals.demotion_queue_replicas, "replica")}${status.demotion_paused ? " (paused)" : ""}`],
+      ["Demotion queue", `${formatQueue(totals.demotion_queue_replicas, "replica")}${status.demotion_paused ? " (paused)" : ""}`],
       ["Demotion", formatRate("demotions", "videos")],
-      ["Promotion", formatRate("promotions", "videos")],
+      ["Promotion", `${formatRate("promotions", "videos")}, counted per region`],
       ["Slots moving", formatNumber(status.moving_slots)],
       ["Controllers", isCurrent ? `${controlPlane.reachable_count} of ${controlPlane.controllers.length} answer` : "unknown"],
       ["Version", formatVersions(status) || "unknown"],

@@ -4,10 +4,11 @@ import { demoteVideo, fetchExplanation, promoteVideo, StatusError } from "./api.
 import { createElement, createFacts, createLink, createMeter, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatDuration, formatError, formatLabel, formatNumber, formatQuantity } from "./format.js";
 
-/** @import { Explanation, Location, Policy } from "../types.js" */
+/** @import { ActionOutcome, Explanation, Location, Policy } from "../types.js" */
 
 const REFRESH_MILLISECONDS = 2000;
 const ID_LENGTH = 104;
+const PRIVATE_TOKEN_LENGTH = 144;
 
 /** @type {Record<string, string>} */
 const TIER_DESCRIPTIONS = {
@@ -28,8 +29,16 @@ export async function showVideo(id, publicURL, regionNames, signal) {
   errorOutput.textContent = "";
   getElement("video-title").textContent = formatLabel(id);
   attachPlayer(url, publicURL, signal);
-  attachActions(id, signal);
+  /** @type {ActionOutcome} */
+  let outcome = { text: "" };
+  const showOutcome = (/** @type {ActionOutcome} */ next) => {
+    outcome = next;
+    getElement("video-action").textContent = next.text;
+  };
+  showOutcome(outcome);
+  attachActions(id, showOutcome, signal);
   while (!signal.aborted) {
+    const earlierOutcome = outcome; // Only an explanation that was requested after an action can contradict it.
     const result = document.hidden ? undefined : await fetchExplanation(id).catch((/** @type {Error} */ error) => error);
     if (signal.aborted) return;
     if (result instanceof Error) {
@@ -45,6 +54,7 @@ export async function showVideo(id, publicURL, regionNames, signal) {
       errorOutput.textContent = "";
       if (content.hidden) getElement("video-search", HTMLFormElement).reset();
       content.hidden = false;
+      if (outcome === earlierOutcome && outcome.expectsReplicas === (result.replicas.length === 0)) showOutcome({ text: "" });
       renderFacts(result, url);
       updateContent("video-regions", ...regionNames.map((name) => createRegion(result, name)));
     }
@@ -58,6 +68,9 @@ function describeLookupError(id, error) {
   if (status === 410) return "This video is deleted.";
   if (status !== 404) return formatError(error);
   if (id.length === ID_LENGTH) return "This cluster has no video with that ID. It is mistyped, or belongs to another cluster.";
+  if (id.length === PRIVATE_TOKEN_LENGTH) {
+    return "That is the token of a private URL, which hides its video and cannot be looked up. Search for the video's ID.";
+  }
   return `That is not a video ID or the URL of a video. An ID has ${ID_LENGTH} characters: check that you copied all of it.`;
 }
 
@@ -80,10 +93,8 @@ function attachPlayer(url, publicURL, signal) {
   });
 }
 
-/** @param {string} id @param {AbortSignal} signal */
-function attachActions(id, signal) {
-  const output = getElement("video-action");
-  output.textContent = "";
+/** @param {string} id @param {(outcome: ActionOutcome) => void} showOutcome @param {AbortSignal} signal */
+function attachActions(id, showOutcome, signal) {
   for (const { name, change, pendingText } of [
     { name: "promote", change: promoteVideo, pendingText: "Promoting…" },
     { name: "demote", change: demoteVideo, pendingText: "Demoting…" },
@@ -92,10 +103,10 @@ function attachActions(id, signal) {
     const runChange = async () => {
       if (button.ariaDisabled) return;
       button.ariaDisabled = "true"; // The disabled property would remove the keyboard focus.
-      output.textContent = pendingText;
-      const outcome = await change(id).catch(formatError);
+      showOutcome({ text: pendingText });
+      const outcome = await change(id).catch((error) => ({ text: formatError(error) }));
       button.ariaDisabled = null;
-      if (!signal.aborted) output.textContent = outcome;
+      if (!signal.aborted) showOutcome(outcome);
     };
     button.addEventListener("click", runChange, { signal });
   }
@@ -111,6 +122,11 @@ function createReadabilityNotice(video) {
   ];
 }
 
+/** @param {Explanation} video @returns {[string, string][]} */
+function listPauseFacts(video) {
+  return video.demotion_paused ? [["Demotion", "paused for the whole cluster"]] : [];
+}
+
 /** @param {Explanation} video @param {string} url */
 function renderFacts(video, url) {
   const fragmentCount = new Set(video.fragments.map((fragment) => fragment.index)).size;
@@ -123,6 +139,7 @@ function renderFacts(video, url) {
     createElement("p", "cluster-health critical", ...createReadabilityNotice(video)),
     createFacts([
       ["Tier", tier],
+      ...listPauseFacts(video),
       ["Size", formatBytes(video.size_bytes)],
       ["Replicas", formatNumber(video.replicas.length)],
       [
