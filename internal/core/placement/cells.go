@@ -120,8 +120,10 @@ func joinCells(current, next *clustermap.Map, added regionNodes, rebuiltRegion i
 			requiredWeight := slices.Min(slices.Delete(slices.Clone(cellWeights[cell][:]), region, region+1))
 			loads[cell] = cellLoad{cell: cell, requiredWeight: requiredWeight, machineWeights: make(map[int]float64)}
 		}
+		widths := make([]int, len(loads))
 		for _, group := range current.Groups {
 			loads[group.Cell].groupCount++
+			widths[group.Cell] = max(widths[group.Cell], group.GetWidth())
 		}
 		for _, node := range next.Nodes[:len(current.Nodes)] {
 			if node.Region == region && node.State == clustermap.StateActive {
@@ -132,6 +134,10 @@ func joinCells(current, next *clustermap.Map, added regionNodes, rebuiltRegion i
 		var replaced []clustermap.NodeIndex
 		if region == rebuiltRegion {
 			replaced = matchRemovedNodes(current, next, region, nodes)
+		} else if canReplaceRegion(next, nodes, loads, widths) {
+			for cell, width := range widths {
+				loads[cell].replacementWidth = width
+			}
 		}
 		for rank, index := range nodes {
 			node := &next.Nodes[index]
@@ -146,8 +152,9 @@ func joinCells(current, next *clustermap.Map, added regionNodes, rebuiltRegion i
 				loads = append(loads, cellLoad{cell: len(loads), machineWeights: make(map[int]float64)})
 				openLoads = loads[len(loads)-1:]
 			}
-			node.Cell = chooseCell(openLoads, node.Machine, next.UploadWidth).cell
+			node.Cell = chooseCell(selectCellsLackingReplacement(openLoads, node.Machine), node.Machine, next.UploadWidth).cell
 			loads[node.Cell].addNode(*node)
+			loads[node.Cell].addReplacementMachine(node.Machine)
 		}
 	}
 	return hasFullCell
@@ -197,6 +204,9 @@ type cellLoad struct {
 	weight         float64
 	requiredWeight float64 // the cell's least weight in another region, which bounds its data
 	machineWeights map[int]float64
+	// replacementWidth is the number of added machines that the cell needs if they are to replace all others, or 0.
+	replacementWidth    int
+	replacementMachines []int
 }
 
 func (l *cellLoad) addNode(node clustermap.Node) {
