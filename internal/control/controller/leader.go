@@ -110,7 +110,7 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 		return current.RaiseFormatVersion(version), nil
 	}
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
-		change.FreeBytes = round.freeBytes
+		change.FreeBytes, change.MassFailureRegions = round.freeBytes, round.verdict.MassFailureRegions
 		plan, err := placement.PlanChange(current, change)
 		if err == nil {
 			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
