@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 type branchEnds struct {
 	// branches has the newest first.
 	branches []journal.Branch
-	states   map[journal.BatchID]segmentState
+	// undecidedBranches also has those that are covered only by an operator's decision. None has Lineage.Discarded.
+	undecidedBranches []journal.Branch
+	states            map[journal.BatchID]segmentState
 }
 
 // readBranchEnds downloads the last segment of each writer among videos. It disregards a segment that has been
@@ -55,6 +58,11 @@ func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, un
 	if len(skippedIDs) > 0 {
 		return s.readBranchEnds(ctx, s.listRemainingSegments(ctx, videos, skippedIDs), until)
 	}
+	undecided := slices.Clone(ends.branches)
+	for branchIndex := range undecided {
+		undecided[branchIndex].Lineage.Discarded = nil
+	}
+	ends.undecidedBranches = journal.RemoveCoveredBranches(undecided)
 	ends.branches = journal.RemoveCoveredBranches(ends.branches)
 	return ends, nil
 }
@@ -70,6 +78,45 @@ func (s *storage) listRemainingSegments(ctx context.Context, videos []journal.Vi
 		}
 	}
 	return slices.DeleteFunc(segments, func(segment journal.Video) bool { return skippedIDs[segment.ID] })
+}
+
+// selectBranches returns the branches that a rebuild with options may restore. They differ only in empty batches.
+func (e branchEnds) selectBranches(options RebuildOptions) ([]journal.Branch, error) {
+	if options.KeptBranch != "" {
+		return journal.SelectBranches(e.undecidedBranches, options.KeptBranch)
+	}
+	selected, err := journal.SelectBranches(e.branches, "")
+	if err != nil || options.Until.IsZero() {
+		return selected, err
+	}
+	// Batches before this Until that an earlier one has discarded were a mistake, or are now part of a complete export.
+	chosen := selected[0]
+	chosen.Lineage.Discarded = nil
+	if len(branchEnds{branches: e.undecidedBranches}.listUncoveredChanges(chosen)) > 0 {
+		return nil, fmt.Errorf("%w, of which an earlier rebuild has discarded all but branch=%s: %s",
+			journal.ErrFork, chosen.GetName(), journal.FormatBranches(e.undecidedBranches))
+	}
+	return selected, nil
+}
+
+// buildLineage returns the lineage of a database that continues last, and supersedes or discards every branch of e.
+func (e branchEnds) buildLineage(last journal.Branch, options RebuildOptions) journal.Lineage {
+	lineage := journal.Lineage{Term: noTerm, LastChange: last.Lineage.LastChange}
+	lineage = lineage.Supersede(last.Lineage.Superseded...).Supersede(last.GetPosition())
+	for _, branch := range e.branches {
+		lineage.Discarded = lineage.Discarded.Merge(branch.Lineage.Discarded...)
+		end := branch.GetPosition()
+		// The takeover will fence a batch in progress. That does not hold in the source of an import, which needs Until.
+		if options.Until.IsZero() {
+			end.Sequence++
+		}
+		if options.Until.IsZero() && (options.KeptBranch == "" || branch.BatchID == last.BatchID) {
+			lineage = lineage.Supersede(branch.Lineage.Superseded...).Supersede(end)
+		} else {
+			lineage.Discarded = lineage.Discarded.Merge(branch.Lineage.Superseded...).Merge(end)
+		}
+	}
+	return lineage
 }
 
 // listUncoveredChanges returns the branches with a change that own neither has nor supersedes.

@@ -186,7 +186,7 @@ func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	candidates, err := journal.SelectBranches(ends.branches, p.options.KeptBranch)
+	candidates, err := ends.selectBranches(p.options)
 	if errors.Is(err, journal.ErrFork) {
 		return fmt.Errorf("%w: pass --keep-branch with one of them, which discards the others", err)
 	}
@@ -240,14 +240,8 @@ func (p *rebuildPlan) checkEnd(videos []journal.Video, ends branchEnds, branch j
 // acknowledged, so the first writer uploads it again before a later batch depends on it.
 func (p *rebuildPlan) buildState(last journal.Branch) headState {
 	state := headState{IndexID: last.IndexID, Applied: getPosition(last.Header), Pending: getPosition(last.Header)}
-	state.Lineage = journal.Lineage{Term: noTerm, LastChange: last.Lineage.LastChange}
+	state.Lineage = p.ends.buildLineage(last, p.options)
 	for _, branch := range p.ends.branches {
-		end := branch.GetPosition()
-		// The takeover will fence a batch in progress. That does not hold in the source of an import, which needs Until.
-		if p.options.Until.IsZero() {
-			end.Sequence++
-		}
-		state.Lineage = state.Lineage.Supersede(branch.Lineage.Superseded...).Supersede(end)
 		state.CollectionPausedUntilMillis = max(state.CollectionPausedUntilMillis, p.ends.states[branch.BatchID].CollectionPausedUntilMillis)
 		// The journal lacks the cutoff, which precedes its batch.
 		state.OrphanCutoffMillis = max(state.OrphanCutoffMillis, branch.UnixMillis)

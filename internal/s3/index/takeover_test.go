@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // laggingStore never learns of a deletion, except from a quorum.
@@ -234,35 +235,57 @@ func TestTakeoverFencesInterruptedTakeover(t *testing.T) {
 	})
 }
 
-// Both contenders confirm every marker before either deletes one, and then proceed in step.
+// countSimultaneousTakeovers returns how many of two copies of the database succeed. Both confirm every marker
+// before either deletes one, and then proceed in step.
+func (f *fixture) countSimultaneousTakeovers(database sqldb.Database) int32 {
+	backup := dumpTables(f.t, database)
+	var takeovers sync.WaitGroup
+	var successCount atomic.Int32
+	for range 2 {
+		promoted := f.promoteCopy(backup)
+		promoted.store = lockstepStore{deletionHookStore{promoted.store, func() { time.Sleep(time.Second) }}}
+		w := newWriter(promoted.Index)
+		current, err := readHead(f.t.Context(), promoted.database)
+		requireSuccess(f.t, err)
+		_, err = w.claimLease(f.t.Context(), current.lease)
+		requireSuccess(f.t, err)
+		takeovers.Go(func() {
+			if w.recoverPendingBatch(f.t.Context()) == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	takeovers.Wait()
+	return successCount.Load()
+}
+
 func TestSimultaneousTakeoversDoNotBothSucceed(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("key", "text")
-		backup := dumpTables(t, f.database)
 		requireSuccess(t, f.Close())
-		var takeovers sync.WaitGroup
-		var successCount atomic.Int32
-		for range 2 {
-			promoted := f.promoteCopy(backup)
-			promoted.store = deletionHookStore{promoted.store, func() { time.Sleep(time.Second) }}
-			w := newWriter(promoted.Index)
-			current, err := readHead(t.Context(), promoted.database)
-			requireSuccess(t, err)
-			_, err = w.claimLease(t.Context(), current.lease)
-			requireSuccess(t, err)
-			w.store = lockstepStore{w.store}
-			takeovers.Go(func() {
-				if w.recoverPendingBatch(t.Context()) == nil {
-					successCount.Add(1)
-				}
-			})
-		}
-		takeovers.Wait()
-		if successCount.Load() > 1 {
+		if f.countSimultaneousTakeovers(f.openDatabase()) > 1 {
 			t.Fatal("both takeovers have succeeded")
 		}
 		f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil)).putObject("key", "new")
+	})
+}
+
+// An index of release 0.5.0 has no tiebreakers until its first takeover has ended.
+func TestFirstTakeoversAfterTheUpgradeDoNotBothSucceed(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.Close())
+		database := f.openDatabase()
+		migrated, err := readHead(t.Context(), database)
+		requireSuccess(t, err)
+		migrated.TiebreakerIDs = nil
+		requireSuccess(t, writeHeadState(t.Context(), database, migrated.headState))
+		var violation error
+		if f.countSimultaneousTakeovers(database) > 1 {
+			violation = errors.New("both takeovers have succeeded")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 

@@ -29,13 +29,12 @@ func (b Branch) String() string {
 // GetPosition returns the position of the last batch.
 func (b Branch) GetPosition() Position { return Position{b.Lineage.Term, b.Epoch, b.Sequence} }
 
-// CoversBatch reports whether the branch contains or supersedes the batch at position.
+// CoversBatch reports whether the branch contains, supersedes or has discarded the batch at position.
 func (b Branch) CoversBatch(position Position) bool {
 	if position.Term == b.Lineage.Term {
 		return position.Epoch <= b.Epoch && position.Sequence <= b.Sequence
 	}
-	termIndex := b.Lineage.findTerm(position.Term)
-	return position.Sequence == 0 || termIndex >= 0 && position.Sequence <= b.Lineage.Superseded[termIndex].Sequence
+	return position.Sequence == 0 || b.Lineage.Superseded.ContainsBatch(position) || b.Lineage.Discarded.ContainsBatch(position)
 }
 
 // ListLastSegments returns the last segment of each writer, the newest first. Every branch ends with one of them.

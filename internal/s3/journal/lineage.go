@@ -16,8 +16,10 @@ type Position struct {
 type Lineage struct {
 	Term int64
 	// Superseded has one position for each other term. The batches of that term up to its sequence are ancestors,
-	// were never acknowledged, or were discarded by an operator. It is ordered by its insertions.
-	Superseded []Position
+	// or were never acknowledged.
+	Superseded Positions
+	// Discarded is the same for the batches that a rebuild had listed when its operator chose another history.
+	Discarded Positions
 	// LastChange is the last batch that was not empty, or the zero value.
 	LastChange Position
 }
@@ -28,19 +30,34 @@ func BuildVersion2Lineage(indexID, epoch, sequence int64) Lineage {
 	return Lineage{Term: indexID, LastChange: Position{indexID, epoch, sequence}}
 }
 
-// Supersede returns a lineage that also supersedes the batches of each position's term up to its sequence.
+// Supersede returns a lineage that also supersedes the batches up to positions.
 func (l Lineage) Supersede(positions ...Position) Lineage {
-	l.Superseded = slices.Clone(l.Superseded)
-	for _, added := range positions {
-		if termIndex := l.findTerm(added.Term); termIndex >= 0 {
-			l.Superseded[termIndex].Sequence = max(l.Superseded[termIndex].Sequence, added.Sequence)
-		} else {
-			l.Superseded = append(l.Superseded, Position{Term: added.Term, Sequence: added.Sequence})
-		}
-	}
+	l.Superseded = l.Superseded.Merge(positions...)
 	return l
 }
 
-func (l Lineage) findTerm(term int64) int {
-	return slices.IndexFunc(l.Superseded, func(superseded Position) bool { return superseded.Term == term })
+// Positions has at most one position for each term, and stands for the batches of that term up to its sequence.
+type Positions []Position
+
+// Merge returns the union of p and added. It does not modify p.
+func (p Positions) Merge(added ...Position) Positions {
+	merged := slices.Clone(p)
+	for _, next := range added {
+		if termIndex := merged.findTerm(next.Term); termIndex >= 0 {
+			merged[termIndex].Sequence = max(merged[termIndex].Sequence, next.Sequence)
+		} else {
+			merged = append(merged, Position{Term: next.Term, Sequence: next.Sequence})
+		}
+	}
+	return merged
+}
+
+// ContainsBatch reports whether p stands for the batch at position.
+func (p Positions) ContainsBatch(position Position) bool {
+	termIndex := p.findTerm(position.Term)
+	return termIndex >= 0 && position.Sequence <= p[termIndex].Sequence
+}
+
+func (p Positions) findTerm(term int64) int {
+	return slices.IndexFunc(p, func(position Position) bool { return position.Term == term })
 }

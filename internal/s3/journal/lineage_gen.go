@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Term"
-	o = append(o, 0x83, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = append(o, 0x84, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendInt64(o, z.Term)
 	// string "Superseded"
 	o = append(o, 0xaa, 0x53, 0x75, 0x70, 0x65, 0x72, 0x73, 0x65, 0x64, 0x65, 0x64)
@@ -43,25 +43,55 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.Superseded[za0001].Sequence)
 		}
 	}
+	// string "Discarded"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Discarded)))
+	for za0002 := range z.Discarded {
+		// check for omitted fields
+		zb0003Len := uint32(3)
+		var zb0003Mask uint8 /* 3 bits */
+		_ = zb0003Mask
+		if z.Discarded[za0002].Epoch == 0 {
+			zb0003Len--
+			zb0003Mask |= 0x2
+		}
+		// variable map header, size zb0003Len
+		o = append(o, 0x80|uint8(zb0003Len))
+
+		// skip if no fields are to be emitted
+		if zb0003Len != 0 {
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendInt64(o, z.Discarded[za0002].Term)
+			if (zb0003Mask & 0x2) == 0 { // if not omitted
+				// string "e"
+				o = append(o, 0xa1, 0x65)
+				o = msgp.AppendInt64(o, z.Discarded[za0002].Epoch)
+			}
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendInt64(o, z.Discarded[za0002].Sequence)
+		}
+	}
 	// string "LastChange"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65)
 	// check for omitted fields
-	zb0003Len := uint32(3)
-	var zb0003Mask uint8 /* 3 bits */
-	_ = zb0003Mask
+	zb0004Len := uint32(3)
+	var zb0004Mask uint8 /* 3 bits */
+	_ = zb0004Mask
 	if z.LastChange.Epoch == 0 {
-		zb0003Len--
-		zb0003Mask |= 0x2
+		zb0004Len--
+		zb0004Mask |= 0x2
 	}
-	// variable map header, size zb0003Len
-	o = append(o, 0x80|uint8(zb0003Len))
+	// variable map header, size zb0004Len
+	o = append(o, 0x80|uint8(zb0004Len))
 
 	// skip if no fields are to be emitted
-	if zb0003Len != 0 {
+	if zb0004Len != 0 {
 		// string "t"
 		o = append(o, 0xa1, 0x74)
 		o = msgp.AppendInt64(o, z.LastChange.Term)
-		if (zb0003Mask & 0x2) == 0 { // if not omitted
+		if (zb0004Mask & 0x2) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendInt64(o, z.LastChange.Epoch)
@@ -107,7 +137,7 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Superseded) >= int(zb0002) {
 				z.Superseded = (z.Superseded)[:zb0002]
 			} else {
-				z.Superseded = make([]Position, zb0002)
+				z.Superseded = make(Positions, zb0002)
 			}
 			for za0001 := range z.Superseded {
 				var zb0003 uint32
@@ -151,15 +181,69 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "LastChange":
+		case "Discarded":
 			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Discarded")
+				return
+			}
+			if cap(z.Discarded) >= int(zb0004) {
+				z.Discarded = (z.Discarded)[:zb0004]
+			} else {
+				z.Discarded = make(Positions, zb0004)
+			}
+			for za0002 := range z.Discarded {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Discarded", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Discarded", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "t":
+						z.Discarded[za0002].Term, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Discarded", za0002, "Term")
+							return
+						}
+					case "e":
+						z.Discarded[za0002].Epoch, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Discarded", za0002, "Epoch")
+							return
+						}
+					case "s":
+						z.Discarded[za0002].Sequence, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Discarded", za0002, "Sequence")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Discarded", za0002)
+							return
+						}
+					}
+				}
+			}
+		case "LastChange":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LastChange")
 				return
 			}
-			for zb0004 > 0 {
-				zb0004--
+			for zb0006 > 0 {
+				zb0006--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LastChange")
@@ -206,7 +290,7 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lineage) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Int64Size + 11 + msgp.ArrayHeaderSize + (len(z.Superseded) * (7 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size)) + 11 + 1 + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
+	s = 1 + 5 + msgp.Int64Size + 11 + msgp.ArrayHeaderSize + (len(z.Superseded) * (7 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Discarded) * (7 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size)) + 11 + 1 + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
 	return
 }
 
@@ -292,5 +376,106 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Position) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Positions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// check for omitted fields
+		zb0001Len := uint32(3)
+		var zb0001Mask uint8 /* 3 bits */
+		_ = zb0001Mask
+		if z[za0001].Epoch == 0 {
+			zb0001Len--
+			zb0001Mask |= 0x2
+		}
+		// variable map header, size zb0001Len
+		o = append(o, 0x80|uint8(zb0001Len))
+
+		// skip if no fields are to be emitted
+		if zb0001Len != 0 {
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendInt64(o, z[za0001].Term)
+			if (zb0001Mask & 0x2) == 0 { // if not omitted
+				// string "e"
+				o = append(o, 0xa1, 0x65)
+				o = msgp.AppendInt64(o, z[za0001].Epoch)
+			}
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendInt64(o, z[za0001].Sequence)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Positions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Positions, zb0002)
+	}
+	for zb0001 := range *z {
+		var field []byte
+		_ = field
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			zb0003--
+			field, bts, err = msgp.ReadMapKeyZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			switch msgp.UnsafeString(field) {
+			case "t":
+				(*z)[zb0001].Term, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Term")
+					return
+				}
+			case "e":
+				(*z)[zb0001].Epoch, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Epoch")
+					return
+				}
+			case "s":
+				(*z)[zb0001].Sequence, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Sequence")
+					return
+				}
+			default:
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Positions) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (7 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size))
 	return
 }

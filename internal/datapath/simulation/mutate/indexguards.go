@@ -163,8 +163,8 @@ func listIndexGuards() []guard {
 			"TestSkippedMarkerDoesNotKeepACopyValid",
 		},
 		{
-			"the S3 index drops no branch with changes", indexDirectory + "rebuildplan.go",
-			"SelectBranches(ends.branches,", "SelectBranches(ends.branches[:1],",
+			"the S3 index drops no branch with changes", indexDirectory + "branches.go",
+			"if err != nil || options.Until.IsZero() {\n\t\treturn selected, err", "if true {\n\t\treturn e.branches[:1], nil",
 			"TestRebuildRefusesTwoBranchesWithChanges",
 		},
 		{

@@ -1,0 +1,68 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/journal"
+)
+
+// The source is idle after the first export, which has its last write, but names an earlier time.
+func TestSecondImportDropsNoWriteOfTheFirstExport(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		firstTime := source.putBeforeInstant("key", "old")
+		source.putObject("key", "new")
+		destination := newEmptyCluster(t)
+		destination.importVideos(source)
+		first := destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{Until: firstTime}, nil))
+		first.awaitJournaledTerm()
+		requireSuccess(t, first.Close())
+
+		choice := RebuildOptions{Until: destination.importVideos(source)}
+		destination.rebuildWith(destination.videos, choice, journal.ErrFork)
+		choice.KeptBranch = source.getHead().getBranch().GetName()
+		second := destination.openProcess(destination.rebuildWith(destination.videos, choice, nil))
+		second.awaitJournaledTerm()
+		second.requireText("key", "new")
+		second.requireEqualRebuild()
+	})
+}
+
+func TestUnchangedImportKeepsItsJournal(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		requireSuccess(t, source.WriteCheckpoint(t.Context()))
+		source.putObject("key", "old")
+		destination := newEmptyCluster(t)
+		options := destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil)
+		options.DayDuration = time.Second
+		options.CollectionDelay = time.Second
+		first := destination.openProcess(options)
+		time.Sleep(3 * checkpointDays * options.DayDuration)
+		requireSuccess(t, first.Close())
+
+		source.putObject("key", "new")
+		options = destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil)
+		destination.openProcess(options).requireText("key", "new")
+	})
+}
+
+func TestMarkerProvesOnlyTheParentOfItsBatch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "text")
+		requireSuccess(t, f.Close())
+		current := f.getHead()
+		_, err := f.deleteVideos(t.Context(), current.MarkerIDs) // As in an export.
+		requireSuccess(t, err)
+		header := current.buildHeader(journal.KindMarker, current.Applied)
+		// The segment beside the first marker may have failed. The second marker follows a durable one.
+		for _, expectedErr := range []error{nil, journal.ErrGap} {
+			header.Sequence++
+			_, err := f.uploadJournalVideo(t.Context(), header, nil)
+			requireSuccess(t, err)
+			f.rebuildWith(f.videos, RebuildOptions{Until: time.Now()}, expectedErr)
+		}
+	})
+}
