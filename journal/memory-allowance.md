@@ -33,6 +33,6 @@ A node that refuses allocates little, and would not collect again for two minute
 Fragments of large videos are not refused by that measurement, because clients could then starve repair. They must fit between the two limits instead, and must never cause a shortage by themselves.
 So received ones have 256 instead of 704 MiB, and repair shares the 264 MiB of one encoding pass. Sending and receiving keep separate budgets, or nodes that all send could accept nothing.
 
-**Costs.** During a shortage, a range that continues a view gets `503` too if it misses the cache. The repair of a video with over 32 MiB of fragments can wait for the demotion of another.
+**Costs.** During a shortage, a range that continued a view got `503` too, [until 0.6.0](bugs/reads/memory-shortage-refused-started-views.md). The repair of a video with over 32 MiB of fragments can wait for the demotion of another.
 
 **Limits.** This is feedback, and no proof. Connections, hits and the requests of peers have only their own budgets. An `upload.max_bytes` above 384 MiB makes fragments that exceed theirs at width 3, which was not measured.

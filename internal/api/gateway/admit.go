@@ -86,9 +86,18 @@ func (read *videoRead) isCacheMiss(part byteRange) bool {
 	return !read.server.isCached(read.id, firstChunk) || !read.server.isCached(read.id, lastChunk)
 }
 
-// refuseIfOverloaded answers with 503 if the node lacks the memory for a cache miss, or the cores for the start of a view.
+// isViewStart reports whether the request may be refused. Its first range decides.
+func (read *videoRead) isViewStart(ranges []byteRange) bool {
+	if len(ranges) == 0 || read.request.ContinuesView {
+		return false
+	}
+	firstChunk, lastChunk := ranges[0].getChunkIndexes()
+	return admission.IsViewStart(firstChunk, lastChunk, read.id.GetChunkCount())
+}
+
+// refuseIfOverloaded answers the start of a view with 503 if the node lacks the cores, or the memory for a cache miss.
 func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
-	if read.server.options.Gate.HasMemoryShortage() && slices.ContainsFunc(ranges, read.isCacheMiss) {
+	if read.server.options.Gate.HasMemoryShortage() && read.isViewStart(ranges) && slices.ContainsFunc(ranges, read.isCacheMiss) {
 		read.writeProblem(errNoMemory)
 		return true
 	}

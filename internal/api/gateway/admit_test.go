@@ -153,12 +153,12 @@ func TestOverloadedNodeServesOnlyHitsAndViewsInProgress(t *testing.T) {
 	})
 }
 
-func TestMemoryShortageRefusesOnlyUploadsAndMisses(t *testing.T) {
+func TestMemoryShortageRefusesOnlyUploadsAndUncachedStarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := admission.NewGate()
 		videos, sendRequest := startPipeServer(t, gate)
 		cachedPath, _ := videos.addVideo(2 * videoid.ChunkBytes)
-		uncachedPath, _ := videos.addVideo(3 * videoid.ChunkBytes)
+		uncachedPath, _ := videos.addVideo(20 * videoid.ChunkBytes)
 		expectStatus(t, sendRequest(http.MethodGet, cachedPath), http.StatusOK)
 
 		gate.ObserveMemory(admission.MemorySample{LiveHeapBytes: 2 << 30})
@@ -170,6 +170,10 @@ func TestMemoryShortageRefusesOnlyUploadsAndMisses(t *testing.T) {
 		} {
 			expectProblem(t, actual, http.StatusServiceUnavailable, "memory allowance")
 		}
+
+		expectStatus(t, sendRequest(http.MethodGet, uncachedPath, "Range: bytes=1048576-2097151"), http.StatusPartialContent)
+		expectStatus(t, sendRequest(http.MethodGet, uncachedPath, "Range: bytes=5000000-"), http.StatusPartialContent)
+		expectStatus(t, sendRequest(http.MethodGet, uncachedPath, "Range: bytes=0-99", "Continues-View: 1"), http.StatusPartialContent)
 
 		gate.ObserveMemory(admission.MemorySample{})
 		expectStatus(t, sendRequest(http.MethodGet, uncachedPath), http.StatusOK)

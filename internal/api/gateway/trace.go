@@ -56,10 +56,12 @@ func (timing *readTiming) addWait(duration time.Duration, err error) {
 	timing.err = err
 }
 
-// startTrace returns ctx with the read's trace. A read passes the same ctx in every call.
+// startTrace returns ctx with the read's trace. A read passes the same ctx in every call, or one that derives from the result.
 func (read *videoRead) startTrace(ctx context.Context) context.Context {
 	if read.timing.traced == nil {
 		read.timing.traced = &tracedContext{Context: ctx}
+	} else if readtrace.GetTrace(ctx) != nil {
+		return ctx // It derives from the traced context, and may have a deadline.
 	}
 	return read.timing.traced
 }

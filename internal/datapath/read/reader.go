@@ -122,6 +122,11 @@ func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk,
 	probe := reader.newStream(id, lastChunk, false)
 	defer probe.Close()
 	probe.priority = classifyRequest(firstChunk, lastChunk, id.GetChunkCount())
+	if probe.priority == wire.PriorityNew {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, probe.deadline, fetch.ErrStartTimeout)
+		defer cancel()
+	}
 	if err := probe.awaitEvidence(ctx, generation); err != nil || isLocal {
 		return err
 	}
@@ -135,7 +140,7 @@ func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk,
 	if probe.route.IsCommitted && !probe.route.IsStripeUnreachable {
 		return nil
 	}
-	chunk, err := probe.ReadChunk(ctx, index)
+	chunk, err := probe.admitChunk(ctx, index)
 	chunk.Release()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -48,11 +49,9 @@ func (reader *Reader) newStream(id videoid.ID, lastChunk int, isStarted bool) *s
 	return opened
 }
 
-// classifyRequest returns the priority of a request that has sent nothing. Only one that starts a view
-// may be refused: from the first chunk, or from a seek to the end. Any other may be a later slice of a
-// view that a proxy has begun to send, so its refusal would truncate that view.
+// classifyRequest returns the priority of a request that has sent nothing.
 func classifyRequest(firstChunk, lastChunk, chunkCount int) wire.Priority {
-	if firstChunk == 0 || lastChunk == chunkCount-1 && lastChunk-firstChunk >= wire.MaxRangeChunks {
+	if admission.IsViewStart(firstChunk, lastChunk, chunkCount) {
 		return wire.PriorityNew
 	}
 	return wire.PriorityStarted
@@ -64,6 +63,11 @@ func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, er
 		return stream.getChunk(ctx, index)
 	}
 	stream.priority = classifyRequest(index, stream.lastChunk, stream.id.GetChunkCount())
+	return stream.admitChunk(ctx, index)
+}
+
+// admitChunk returns the first chunk that a request needs, with the stream's priority and deadline.
+func (stream *stream) admitChunk(ctx context.Context, index int) (cache.Chunk, error) {
 	chunk, err := stream.getChunk(ctx, index)
 	// Start shards supply the first chunk even if the others are out of reach.
 	if err == nil && stream.route.IsStripeUnreachable {
