@@ -25,11 +25,23 @@ func TestSoftLimitAndShortageFollowTheMemoryInUse(t *testing.T) {
 	}
 }
 
-func TestOperatorLimitOnlyRaisesTheAllowance(t *testing.T) {
+func TestHighOperatorLimitRaisesTheAllowance(t *testing.T) {
 	for operatorLimitMiB, expectedUsedMiB := range map[int64]int64{512: 3000, 1792: 3000, 3792: 1000} {
 		sample := MemorySample{LiveHeapBytes: 3000 << 20, OperatorLimitBytes: operatorLimitMiB << 20}
 		if usedMiB := sample.GetUsedBytes() >> 20; usedMiB != expectedUsedMiB {
 			t.Errorf("operatorLimitMiB=%d usedMiB=%d expectedUsedMiB=%d", operatorLimitMiB, usedMiB, expectedUsedMiB)
+		}
+	}
+}
+
+func TestLowOperatorLimitLowersTheAllowance(t *testing.T) {
+	gate := NewGate()
+	for operatorLimitMiB, expectedMiB := range map[int64]int64{0: 1280, 16: 128, 448: 320, 896: 640, 1792: 1280, 2792: 2280, 1 << 42: 1<<42 - 512} {
+		for _, excessMiB := range []int64{0, 1} {
+			sample := MemorySample{LiveHeapBytes: (expectedMiB + excessMiB) << 20, OperatorLimitBytes: operatorLimitMiB << 20}
+			if gate.ObserveMemory(sample); gate.HasMemoryShortage() != (excessMiB > 0) || !sample.IsNearShortage() {
+				t.Errorf("operatorLimitMiB=%d excessMiB=%d hasShortage=%t", operatorLimitMiB, excessMiB, gate.HasMemoryShortage())
+			}
 		}
 	}
 }
