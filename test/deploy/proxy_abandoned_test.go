@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,18 +20,33 @@ import (
 // See journal/bugs/proxies/haproxy-keeps-abandoned-verification.md.
 func TestHAProxyEndsVerificationWhenItsClientCloses(t *testing.T) {
 	t.Parallel()
+	checkAbandonedVerification(t, http.StatusOK)
+}
+
+func TestHAProxyEndsVerificationOfAnIsolatedRegionWhenItsClientCloses(t *testing.T) {
+	t.Parallel()
+	checkAbandonedVerification(t, http.StatusServiceUnavailable)
+}
+
+// checkAbandonedVerification uses nodes that answer /healthz/regions with regionsStatus.
+func checkAbandonedVerification(t *testing.T, regionsStatus int) {
+	var checkCount atomic.Int64
 	verificationPath := mockVideoPath + "/verification"
 	clientContext, cancelClient := context.WithTimeout(t.Context(), time.Minute)
 	defer cancelClient()
 	nodeContext, cancelNode := context.WithCancel(t.Context())
 	defer cancelNode()
-	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == verificationPath {
+	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz/regions" {
+			checkCount.Add(1)
+			writer.WriteHeader(regionsStatus)
+		} else if request.URL.Path == verificationPath {
 			context.AfterFunc(request.Context(), cancelNode)
 			cancelClient()
 			<-nodeContext.Done()
 		}
 	}).startPlainHAProxy()
+	waitUntilAtLeast(t, &checkCount, 15)
 	request, err := http.NewRequestWithContext(clientContext, http.MethodGet, proxyURL+verificationPath, nil)
 	testcluster.Require(t, err)
 	if response, err := http.DefaultClient.Do(request); err == nil {

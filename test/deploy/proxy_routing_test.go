@@ -99,7 +99,7 @@ func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
 		_, _ = io.WriteString(writer, nodeName)
 	}).withMockRoutes()
 	haproxyURL := site.startPlainHAProxy("inspect-delay 500ms", "inspect-delay 1h", "timeout server 1s", "timeout server 1h",
-		"timeout check 2s", "timeout check 1h")
+		"timeout check 1500ms", "timeout check 1h")
 	nginxURL := site.startPlainNginx("400ms", "1h")
 	waitUntilRouted(t, haproxyURL)
 	waitUntilRouted(t, nginxURL)
