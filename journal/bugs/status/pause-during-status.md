@@ -16,3 +16,4 @@ A later run said `HEALTHY` 4.8 s into a pause, and once took 9.4 s. There, uploa
 The cost is that an upload in progress may then make its holders unsafe to stop for one status.
 
 **Tests.** `TestStatusDoesNotReinspectVideoThatPausedHolderDegrades`. `TestPauseDuringStatusDelaysItByDownTimeout` passes since [set reconciliation](../../set-reconciliation.md) brought the pings back. Real nodes under uploads were not measured again, so the issue stays open.
+`TestPauseOfTheComparingHolderDelaysStatusByDownTimeout` is the expected failure: the simulated delay is 5.8 s if the holder that runs the comparison pauses near its end.

@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+)
+
+// The limits are those that TestSaturatedHardDisksRefuseTheExcessAtOnce has for larger videos. See journal/disk-queues.md.
+func TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce(t *testing.T) {
+	t.Parallel()
+	const accessTime, duration, videoCount = 100 * time.Millisecond, 4 * time.Second, 150
+	const width, diskCount, readsPerView = 4, 12, 5
+	const capacity = diskCount * int(duration/accessTime) / readsPerView
+	hardDisks := settings{
+		width: width, machinesPerRegion: width, nodesPerMachine: 1, groupCount: 1, halfLife: longHalfLife, diskAccessTime: accessTime,
+	}
+	runSimulation(t, hardDisks, func(cluster *cluster) {
+		videos := make([]*video, videoCount)
+		for index := range videos {
+			uploaded, err := cluster.uploadVideo(cluster.getHolder(0), uint64(index), 2000)
+			cluster.requireSuccess(err)
+			cluster.requireSuccess(cluster.demoteVideo(cluster.getHolder(0), uploaded))
+			videos[index] = uploaded
+		}
+		overload := cluster.offerViews(videos, 6*float64(capacity)/duration.Seconds(), duration)
+		if len(overload.starts) == 0 {
+			t.Fatalf("no view has started: refusalCount=%d", len(overload.refusals))
+		}
+		var violation error
+		if p90Start := overload.starts[len(overload.starts)*9/10]; p90Start > 15*accessTime || len(overload.starts) < capacity*3/4 {
+			violation = fmt.Errorf("p90Start=%v viewCount=%d capacity=%d", p90Start, len(overload.starts), capacity)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
