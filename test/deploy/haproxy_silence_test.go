@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -42,7 +43,7 @@ func TestHAProxyRepeatsNoOverlappingSlowReads(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		if err := reads.Wait(); err != nil || receivedCount.Load() != readCount {
-			return fmt.Errorf("receivedCount=%d readCount=%d err=%v", receivedCount.Load(), readCount, err)
+			return errors.Join(err, fmt.Errorf("receivedCount=%d readCount=%d", receivedCount.Load(), readCount))
 		}
 		return nil
 	})

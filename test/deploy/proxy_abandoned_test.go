@@ -37,10 +37,11 @@ func checkAbandonedVerification(t *testing.T, regionsStatus int) {
 	nodeContext, cancelNode := context.WithCancel(t.Context())
 	defer cancelNode()
 	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/healthz/regions" {
+		switch request.URL.Path {
+		case "/healthz/regions":
 			checkCount.Add(1)
 			writer.WriteHeader(regionsStatus)
-		} else if request.URL.Path == verificationPath {
+		case verificationPath:
 			context.AfterFunc(request.Context(), cancelNode)
 			cancelClient()
 			<-nodeContext.Done()
