@@ -66,6 +66,21 @@ func listStoreGuards() []guard {
 			"TestErasureKeepsLiveRecordWithCorruptHeader",
 		},
 		{
+			"the store coalesces only records that the index does not refer to", storeDirectory + "coalesce.go",
+			"return live.position == at", "return false",
+			"TestDeletesFreeSpaceWithoutCheckpoint",
+		},
+		{
+			"the store coalesces no run across the start of a replay", storeDirectory + "coalesce.go",
+			"|| slices.Contains(replayStarts, at)", "",
+			"TestDeletesFreeSpaceWithoutCheckpoint",
+		},
+		{
+			"the store counts no coalesced record whose drop is unlogged", storeDirectory + "coalesce.go",
+			"len(voidRanges) == 0", "true",
+			"TestRestartCountsNoEvictedRecordWhoseHeaderIsFreed",
+		},
+		{
 			"the store returns an overflowed replica only while it is the live record", storeDirectory + "overflow.go",
 			"return errReplicaChanged", "return nil",
 			"TestReplicaDeletedDuringItsReturnStaysDeleted",
