@@ -7,6 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func TestBlockedIndexReadEndsWhenVolumeFails(t *testing.T) {
@@ -72,9 +73,10 @@ func TestStalledVolumeFailsNoInventoryThatNeedsNoReadOfIt(t *testing.T) {
 	group := fragments[0].ID.GetGroup()
 	entries, err := harness.ListEntries(group, videoid.ID{}, len(fragments))
 	harness.expectSuccess(err)
+	harness.StopMaintenance()
 	disk.stallDirectory(t, "/data/fast", true)
 	go func() { _ = harness.Verify(replica.Key) }()
-	harness.waitUntilStalledCount(1)
+	testsupport.WaitUntil(t, time.Minute, "reads are stalled", harness.AreReadsStalled)
 
 	storetest.ExpectPrefixes(t, harness, group, entries)
 	_, err = harness.ListEntries(group, videoid.ID{}, len(fragments))
