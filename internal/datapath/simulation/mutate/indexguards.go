@@ -174,7 +174,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index notices a lost last segment", indexDirectory + "rebuildplan.go",
-			"if !mayBeLast", "if false",
+			"if !mayBeLast", "if !mayBeLast && false",
 			"TestSQLiteConformance/LostLastSegment",
 		},
 		{
