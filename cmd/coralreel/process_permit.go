@@ -13,6 +13,9 @@ import (
 // maxFormatPermitDuration keeps a permit from becoming permanent, because an empty directory may be an unmounted disk.
 const maxFormatPermitDuration = 24 * time.Hour
 
+// maxPermitClockOffset allows for the clock of the operator's machine. A later time of issue would outlast a boot.
+const maxPermitClockOffset = time.Minute
+
 // getBootTime returns when this machine started, by its present clock.
 func getBootTime() (time.Time, error) {
 	var system unix.Sysinfo_t
@@ -48,6 +51,8 @@ func checkFormatPermit(path string, now, bootTime time.Time) error {
 		return fmt.Errorf("path=%q: it expired at %s", path, expiry.Format(time.RFC3339))
 	case expiry.Sub(now) > maxFormatPermitDuration:
 		return fmt.Errorf("path=%q: expiry=%s is more than %.0f hours ahead", path, expiry.Format(time.RFC3339), maxFormatPermitDuration.Hours())
+	case issuedAt.Sub(now) > maxPermitClockOffset:
+		return fmt.Errorf("path=%q: issuedAt=%s is in the future by this machine's clock", path, issuedAt.Format(time.RFC3339))
 	case issuedAt.Before(bootTime.Truncate(time.Second)):
 		return fmt.Errorf("path=%q: this machine has booted since the permit was issued: bootTime=%s issuedAt=%s: "+
 			"check that its disks are mounted, and issue a new one", path, bootTime.UTC().Format(time.RFC3339), issuedAt.Format(time.RFC3339))

@@ -27,6 +27,7 @@ func TestFormatPermitIsValidOnlyShortlyBeforeItsExpiry(t *testing.T) {
 		"":                                     "expected only the times of issue and expiry",
 	} {
 		testsupport.RequireSuccess(t, os.WriteFile(path, []byte(contents), 0o600))
+		testsupport.RequireSuccess(t, os.Chtimes(path, now, now))
 		if err := checkFormatPermit(path, now, time.Time{}); !strings.Contains(fmt.Sprint(err), expectedText) {
 			t.Errorf("contents=%q: err=%v, expectedText=%q", contents, err, expectedText)
 		}
@@ -46,6 +47,7 @@ func TestBootVoidsAFormatPermit(t *testing.T) {
 	}{
 		{formatPermit(now), beforeBoot, true},
 		{beforeBoot.Format(time.RFC3339) + " / " + expiry + "\r\n", now, false}, // A new pod gets a new copy of the file.
+		{formatPermit(now.Add(time.Hour)), now, false},
 		{expiry, now, true},
 		{expiry, beforeBoot, false},
 	} {

@@ -57,10 +57,8 @@ func (x *Index) writeCheckpointIfDue(ctx context.Context) error {
 	_, err := sqldb.QueryRow(ctx, x.database, statement, arguments,
 		&size.checkpointBytes, &size.segmentBytes, &size.oldestSegmentMillis, &size.hasEarlierVideos, &size.startSequence)
 	current := x.getHead()
-	lineage := current.getBranch().Lineage
-	// Until its first change, an index from `rebuild --until` may be at a standby site, whose next import needs this journal.
-	isUnchangedImport := lineage.Discarded.ContainsBatch(lineage.LastChange)
-	if err != nil || isUnchangedImport || !size.isCheckpointDue(time.Now(), x.options.DayDuration, lineage.LastChange.Sequence) {
+	lastChange := current.getBranch().Lineage.LastChange
+	if err != nil || current.isUnchangedImport() || !size.isCheckpointDue(time.Now(), x.options.DayDuration, lastChange.Sequence) {
 		return err
 	}
 	if last := x.refusedCheckpoint; last.databaseID == current.databaseID && time.Since(last.refusedAt) < x.options.DayDuration {

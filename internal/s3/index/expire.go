@@ -79,7 +79,7 @@ func listExpiringPrefixes(rules []LifecycleRule) (prefixes []string) {
 // expireIfDue applies the lifecycle rules once after each midnight.
 func (x *Index) expireIfDue(ctx context.Context) error {
 	today := calendar{time.Now(), x.options.DayDuration}
-	if x.getHead().expiredAtMillis == today.getMidnight().UnixMilli() {
+	if current := x.getHead(); current.isUnchangedImport() || current.expiredAtMillis == today.getMidnight().UnixMilli() {
 		return nil
 	}
 	return x.runLongTask(ctx, func(ctx context.Context) error { return x.expireRows(ctx, today) })

@@ -33,6 +33,8 @@ func TestUnchangedImportKeepsItsJournal(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		source := newFixture(t, createSQLitePath)
 		requireSuccess(t, source.WriteCheckpoint(t.Context()))
+		source.setLifecycle(LifecycleRule{Prefix: "incoming/", ExpirationDays: 1})
+		source.putObject("incoming/video", "shared")
 		source.putObject("key", "old")
 		destination := newEmptyCluster(t)
 		options := destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil)
@@ -43,8 +45,10 @@ func TestUnchangedImportKeepsItsJournal(t *testing.T) {
 		requireSuccess(t, first.Close())
 
 		source.putObject("key", "new")
-		options = destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil)
-		destination.openProcess(options).requireText("key", "new")
+		source.submitRequest(buildCopy("copy", "incoming/video", source.requireText("incoming/video", "shared")), nil)
+		second := destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil))
+		second.requireText("key", "new")
+		second.requireText("copy", "shared")
 	})
 }
 

@@ -158,6 +158,12 @@ func (s headState) isOwnedBy(serverID int64) bool { return s.OwnerID == serverID
 // hasJournaledTerm reports whether a segment records the last takeover, and with it the choice of a rebuild.
 func (s headState) hasJournaledTerm() bool { return s.Applied.Epoch >= s.Lineage.Term }
 
+// isUnchangedImport holds for an index from `rebuild --until` before its first change. It may be at a standby site, whose
+// next import can need any video that it has. So it neither expires a row nor releases a journal by itself.
+func (s headState) isUnchangedImport() bool {
+	return s.Lineage.Discarded.ContainsBatch(s.Lineage.LastChange)
+}
+
 // getBranch returns the history that ends with the last batch of the database, applied or not.
 func (s headState) getBranch() journal.Branch {
 	last := s.Applied

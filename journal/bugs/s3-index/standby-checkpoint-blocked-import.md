@@ -4,8 +4,9 @@
 
 **Cause.** Its own checkpoint released the source's videos, and an import cannot restore a deleted one.
 
-**Fix.** An index from `rebuild --until` writes no automatic checkpoint before its first change.
+**Fix.** An index from `rebuild --until` runs neither expiry nor an automatic checkpoint before its first change.
+The first fix spared only checkpoints. A second test showed that expiry then made the first change by itself, and deleted an extent that the source had since copied.
 
-**Cost.** Until then, its journal keeps the names that the source had deleted.
+**Cost.** Until then, its journal keeps the names that the source had deleted, and no lifecycle rule applies.
 
 **Tests.** `TestUnchangedImportKeepsItsJournal`.
