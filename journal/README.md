@@ -159,6 +159,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The brief's load on 400 cores, and on 2,400 nodes](runs-fleet.md)
 - [Where the slowest hot reads spend their time on separate machines](hot-tail-on-machines.md)
 - [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
+- [What the fixes since 0.5.0 cost](cost-of-fixes-since-0.5.0.md)
 
 ## Bugs
 

@@ -16,6 +16,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Export and import](#export-and-import)
 - [The Go client and the command line](#the-go-client-and-the-command-line)
 - [nginx and HAProxy](#nginx-and-haproxy)
+- [The S3 gateway](#the-s3-gateway)
+- [The S3 index](#the-s3-index)
 - [Configuration and deployment](#configuration-and-deployment)
 - [Upgrades and rollbacks](#upgrades-and-rollbacks)
 - [Tests and tools](#tests-and-tools)
@@ -24,12 +26,15 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [Open: a holder that answers other calls is hedged late](reads/answering-holder-is-hedged-late.md)
 - [The cache expired chunks that were seconds old](reads/cache-expired-new-chunks.md)
+- [The start of a view had no deadline if its first chunk was cached](reads/cached-start-had-no-deadline.md)
 - [A failed reload emptied the replica table](reads/emptied-replica-table.md)
 - [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
 - [Hot reads queued behind cold reads, and behind other clients](reads/hot-reads-behind-cold-ones.md)
 - [Indexes counted as requests in progress, so a node refused for good](reads/indexes-used-memory-allowance.md)
 - [Open: starved nodes stay congested after the load has ended](reads/lasting-congestion.md)
 - [`HEAD`, `upload --resume` and a repeated `export` missed damage that no node had noticed](reads/latent-damage-confirmed.md)
+- [A low `GOMEMLIMIT` did not keep a node within its container](reads/low-gomemlimit-refused-nothing.md)
+- [A node that was short of memory refused views in progress](reads/memory-shortage-refused-started-views.md)
 - [A node index from a newer map crashed a candidate](reads/node-index-from-newer-map.md)
 - [Latency and connections at scale: not fixed](reads/open-latency-at-scale.md)
 - [An overload fails hot reads (open)](reads/overload-fails-hot-reads.md)
@@ -51,6 +56,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## The HTTP servers
 
+- [A lack of memory in `accept` ended a node](http/accept-error-ended-node.md)
 - [A client without a token held admin connections](http/admin-write-timeout.md)
 - [curl repeated an upload whose connection was closed](http/closed-upload-was-resent.md)
 - [Waiting cold reads kept hot reads out](http/cold-reads-held-every-connection.md)
@@ -62,10 +68,12 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`OPTIONS *` bypassed the admin listener's framing check](http/options-asterisk-bypassed-framing-check.md)
 - [Paused players on HTTPS were outside every memory budget](http/paused-tls-players.md)
 - [A QuickTime movie that starts with a `free` box](http/quicktime-detection.md)
+- [A private URL outlived its `expires_at`](http/read-url-outlived-its-expiry.md)
 - [Reads outlived their clients](http/reads-outlived-their-clients.md)
 - [At the connection limit, the `503` could precede its request](http/refusal-before-request.md)
 - [A refused upload was reset if its client paused](http/refused-upload-reset.md)
 - [Paused players kept evicted huge pages in memory](http/sendfile-pinned-huge-pages.md)
+- [The TLS handshake refused HTTP/1.0](http/tls-refused-http10.md)
 - [A trailer with a bare LF was accepted](http/trailer-bare-lf.md)
 - [A verification continued after its client had left](http/verification-outlived-its-client.md)
 
@@ -73,12 +81,16 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [Refused uploads counted as deleted videos](uploads/abort-markers.md)
 - [Canceled uploads stayed in the send queues](uploads/canceled-uploads-stayed-queued.md)
+- [A shortage of file descriptors was reported as a failed disk](uploads/descriptor-shortage-reported-as-disk-failure.md)
 - [A disk that had failed earlier gave uploads `504`](uploads/failed-disk-gave-unknown-outcome.md)
+- [A full disk confirmed a refusal although it held the replica](uploads/full-disk-confirmed-refusal.md)
 - [On full links an upload crossed regions three times](uploads/full-link-resent-uploads.md)
 - [The fsync of a large upload counted as a stalled disk](uploads/large-upload-counted-as-stall.md)
+- [An upload above 32 MiB did not start again in another group](uploads/large-upload-not-restarted.md)
 - [An upload failed late when disks had just stalled](uploads/late-refusal-in-repeated-stall.md)
 - [An upload's refusal took minutes](uploads/late-upload-refusal.md)
 - [Pending aborts made a gateway refuse every upload](uploads/pending-aborts-blocked-gateway.md)
+- [A slow upload excluded a disk whose stall had ended](uploads/recovered-disk-stayed-excluded.md)
 - [A refusal after a cut took up to 5.5 s](uploads/refusal-waited-for-reconnection.md)
 - [An upload was refused although no node had its tombstone](uploads/refusal-without-tombstone.md)
 - [A refused or abandoned upload stayed published](uploads/refused-upload-stayed-published.md)
@@ -96,6 +108,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A full copy-on-write volume erased nothing](deletion/full-btrfs-erased-nothing.md)
 - [Bulk deletes beside a full node became slow](deletion/full-node-slows-bulk-deletes.md)
 - [Holders served deleted videos after a long cut](deletion/holders-served-deletions-of-gap.md)
+- [Intact or new nodes count as unsynced, so one dead machine blocks their groups (open)](deletion/intact-nodes-count-as-unsynced.md)
 - [An interrupted scan kept the bytes of a deleted video](deletion/interrupted-scan-kept-deleted-bytes.md)
 - [A node that started in an isolated region kept deleted videos](deletion/isolated-start-kept-deleted-videos.md)
 - [A lost drop kept the bytes of a deleted video](deletion/lost-drop-kept-deleted-bytes.md)
@@ -118,6 +131,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restore in place made deleted videos readable](deletion/restore-in-place-served-deleted.md)
 - [A resumed node emptied every cache](deletion/resumed-node-emptied-every-cache.md)
 - [Revalidations filled the links, and trusted another node's cache](deletion/revalidation-filled-link.md)
+- [A delete by ID destroyed S3 objects](deletion/s3-video-deleted-by-id.md)
 - [One stalled drop kept a whole group from serving](deletion/stalled-drop-blocked-group.md)
 - [Nodes of a larger region missed deletions](deletion/unequal-regions-miss-deletions.md)
 - [A node that could not write a tombstone served the video again](deletion/unwritten-tombstones.md)
@@ -134,29 +148,40 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`coralreel_demotions_total` counted videos twice](tiering/demotions-counted-twice.md)
 - [`demote` released the replicas, and then failed as unsafe](tiering/failed-demote-released-replicas.md)
 - [A full heat table ignored views in slices](tiering/full-heat-table-ignored-slices.md)
+- [`demote --keep-pins` failed for videos that release 0.4.0 had pinned](tiering/keep-pins-failed-during-upgrade.md)
+- [`demote --keep-pins` reported a pin that had ended](tiering/keep-pins-saw-ended-pin.md)
 - [Demoting a large video exceeded the memory bound](tiering/large-video-encoding-memory.md)
 - [The replica of a late target outlived a demotion](tiering/late-replica-outlived-demotion.md)
 - [Pins and heat were lost, and `demote` could leave a pin](tiering/lost-pins-and-heat.md)
 - [A holder that missed a `demote` kept its new replica](tiering/missed-forced-demotion.md)
 - [One version orders `promote` and `demote`](tiering/pin-versions.md)
+- [A holder released a pinned replica after a failed handoff](tiering/pinned-replica-released-after-failed-handoff.md)
+- [`promote` failed with one faulty disk, or when a slot moved](tiering/promote-failed-after-one-refusal.md)
 - [A promotion of many videos reported healthy nodes as unreachable](tiering/promotion-of-many-videos.md)
 - [Releases came later than the idle timeout](tiering/release-after-idle-timeout.md)
 - [`demote` waited for a stalled disk, and failed after its releases](tiering/release-on-stalled-disk.md)
 - [A replica followed a forced demotion](tiering/replica-after-forced-demotion.md)
 - [A resumed node ran an abandoned `demote`](tiering/resumed-coordinator-ended-later-pin.md)
+- [A disk that returned kept the replicas of demoted videos](tiering/returned-disk-kept-demoted-replicas.md)
 - [The stored pins broke a rollback to 0.3.0](tiering/rollback-restores-ended-pin.md)
+- [A slot move or a running promotion undid an acknowledged `demote`](tiering/slot-move-undid-demotion.md)
 - [An upgrade let an earlier `demote` end a pin](tiering/upgrade-ended-later-pin.md)
 - [An upgrade replaces a pin by an earlier, shorter one](tiering/upgrade-restores-shorter-pin.md)
-- [An upgrade undid a `demote`](tiering/upgrade-undoes-demotion.md)
+- [Open: an upgrade undoes a `demote`](tiering/upgrade-undoes-demotion.md)
 - [A video was not demoted if its fragments took over 10 s to read](tiering/verification-outlasts-lease.md)
+- [A change of volumes made every replica of the node new](tiering/volume-change-reset-replica-age.md)
 
 ## The local store
 
 - [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
 - [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
+- [A full disk of small videos stayed full after their deletion](storage/full-disk-never-reclaimed.md)
 - [A grown file system stayed full, and a late disk stayed failed](storage/grown-or-late-disk.md)
+- [A hung disk blocked a drain, and a stalled one the rebuild on other disks](storage/index-reads-outlasted-volume.md)
 - [An intact log counted as truncated](storage/intact-log-counted-as-truncated.md)
 - [A signal could fail a volume, and a start could shrink the ballast](storage/interrupted-system-calls.md)
+- [After a crash, a hard disk stays out of service for one seek per video (open)](storage/late-join-reads-library.md)
+- [A loss during the start was not reported](storage/loss-during-start-dropped.md)
 - [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)
 - [One disk at two paths erased itself](storage/one-disk-at-two-paths.md)
 - [Reclamation fell behind writes](storage/reclamation-fell-behind-writes.md)
@@ -166,10 +191,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A shortage failed volumes until a restart](storage/shortage-failed-volumes.md)
 - [A frozen or slow volume blocked its node's start](storage/slow-volume-blocked-start.md)
 - [Stalled disks could exceed the thread limit](storage/stalled-disks-exceed-thread-limit.md)
+- [A start read the index once per replica](storage/start-read-index-per-replica.md)
 - [Crashes and full disks discarded a node's state](storage/state-copies-apart.md)
 - [A stopped index used a whole core](storage/stopped-index-used-a-core.md)
 - [Compaction and erasure delayed hot reads](storage/unpaced-reclamation.md)
+- [A volume was opened while its backup was being copied](storage/volume-opened-during-restore.md)
 - [A volume was identified once, and then used by path](storage/volumes-used-by-path.md)
+- [An idle disk that failed every write stayed healthy](storage/write-probe-dropped-errors.md)
 
 ## Repair, scrubbing and listing
 
@@ -191,20 +219,24 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## Membership and placement
 
+- [`cluster add` counted one host as two machines](membership/added-node-split-a-host.md)
 - [Removing a cell](membership/cell-cannot-be-removed.md)
 - [Cells filled unevenly if uploads entered at few nodes](membership/cells-fill-by-gateway.md)
 - [A drain waited for a full node outside the move](membership/drain-with-full-primary.md)
 - [Drained nodes that were switched off counted as a mass failure](membership/drained-nodes-blocked-mark-downs.md)
 - [Drains that never ended](membership/drains-that-never-end.md)
+- [The former process of a moved node destroyed redundancy](membership/former-process-kept-its-standing.md)
 - [A move waits for a receiver that has become full (open)](membership/full-receiver.md)
 - [A small growth step left the old nodes full](membership/growth-left-new-nodes-empty.md)
 - [Full disks kept a node from following the map](membership/map-on-full-disks.md)
+- [A cell's merge was accepted although it could not fit](membership/merge-check-undercounted-space.md)
 - [A move ended before its new holder had saved its state](membership/move-ended-with-unsaved-state.md)
 - [A slot move waited for the leaving node's former coordinator rank](membership/move-waits-for-former-rank.md)
 - [A moved process kept answering at its former address](membership/moved-process-kept-connections.md)
 - [A changed move made healthy holders withhold their fragments](membership/moving-slots-stopped-serving.md)
 - [One dead machine blocked new groups in a cluster of replaced nodes](membership/new-groups-after-replacements.md)
 - [A rebuilt region gave a cell too little capacity](membership/rebuilt-region-undersized-cell.md)
+- [Moving a region failed with cells of unequal size](membership/region-move-starved-small-cell.md)
 - [A removal among old copies lost newer videos](membership/removal-among-old-copies.md)
 - [A removal ignored a lost region](membership/removal-ignored-lost-region.md)
 - [A removal relied on heartbeats instead of records](membership/removal-ignored-records.md)
@@ -219,21 +251,31 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A clone of a running controller resumed as the same etcd member](controllers/controller-clone-resumes.md)
 - [One controller's full or stalled disk blocked membership changes](controllers/controller-could-not-install-map.md)
 - [A controller with a damaged database panicked at every start](controllers/damaged-controller-database.md)
+- [A controller that dialed etcd accepted a node's certificate](controllers/etcd-dial-accepted-any-certificate.md)
 - [etcd's fatal errors were not logged, and two of its failures were permanent](controllers/etcd-failures-were-silent-or-permanent.md)
+- [A moved controller's former process kept its vote](controllers/former-controller-became-leader.md)
+- [A hung leader committed a failed change after a later one](controllers/late-change-overrode-later-one.md)
+- [A controller that hung during a recovery later reverted the map](controllers/late-recovery-reverted-map.md)
+- [A mark-down started the moves of a drain during a region's outage](controllers/mark-down-started-voluntary-moves.md)
+- [`remove-controller` left a minority of the controllers running](controllers/removal-left-a-minority.md)
 - [A replaced controller evicted its replacement](controllers/replaced-controller-returned.md)
 - [A controller in a restart loop blocked mark-downs and removals](controllers/restarting-controller-blocked-repair.md)
 - [A former leader with a stalled disk kept claiming to lead](controllers/stalled-leader-claimed-quorum.md)
+- [A cell that never started blocked every change](controllers/unstarted-cell-blocked-changes.md)
 
 ## Status and the dashboard
 
+- [`explain` called a connected node isolated](status/connected-node-explained-as-isolated.md)
 - [`status` had no finding for a controller that stalled in an election](status/controller-stall-in-election.md)
 - ["Hottest videos" showed the policy's average](status/current-view-rate.md)
 - [The dashboard showed six misleading states](status/dashboard-misleading-states.md)
 - [The dashboard named wrong causes](status/dashboard-wrong-causes.md)
+- [Wrong statements of the dashboard](status/dashboard-wrong-statements.md)
 - [A disk that was slow only at writing had no finding](status/disk-slow-at-writing.md)
 - [One failed write counted as a dead disk](status/failed-write-counted-as-dead-disk.md)
 - [Durable videos counted as at risk](status/false-at-risk.md)
 - [`status` blamed a controller's disk after a cut](status/false-controller-stall-after-cut.md)
+- [An upload in progress counted as a degraded video](status/false-degraded-beside-delete.md)
 - [Fragments of a former slot counted for the new one](status/former-slot-fragments.md)
 - [One late answer made a running controller unreachable](status/late-controller-counted-unreachable.md)
 - [The end of a move hid a stopped last holder](status/move-forgot-stopped-last-holder.md)
@@ -242,6 +284,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A moving slot's duplicates hid missing fragments](status/moving-slot-duplicates.md)
 - [The status advised replacing a disk that was still opening](status/opening-disk-reported-as-failed.md)
 - [A node that pauses during a status delays it by more than 3 s](status/pause-during-status.md)
+- [Stopping a listed machine ended uploads or demotions](status/safe-to-stop-ignored-writes.md)
 - [The repair queue counted deleted videos](status/stale-repair-queue.md)
 - [The status's bound omitted videos of holders under repair](status/status-bound-omitted-videos.md)
 - [The status compares records](status/status-by-records.md)
@@ -252,6 +295,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The status waited twice for a paused node](status/status-waits-twice.md)
 - [Traffic hid a missing replica](status/traffic-hides-missing-replica.md)
 - [Fragments of uncommitted stripes hid missing ones](status/uncommitted-fragments.md)
+- [A promotion in an isolated region blamed stalled disks](status/unreachable-node-reported-as-stalled.md)
 - [A node that could not catch up was reported as slow](status/unready-node-reported-as-slow.md)
 - [Safe to stop with a certificate that no peer trusts](status/untrusted-certificate-safe-to-stop.md)
 
@@ -264,8 +308,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An import filled only the first cell](export/import-filled-one-cell.md)
 - [An import failed while a node was down](export/import-needed-active-machines.md)
 - [`import` reported an unreadable video as already present](export/import-skips-latent-damage.md)
+- [An interrupted export destroyed the S3 names of the earlier one](export/interrupted-export-lost-s3-names.md)
+- [An isolated node with an old map ended a listing](export/isolated-node-ended-listing.md)
+- [A listing failed when a slot moved](export/listing-failed-at-map-change.md)
 - [Open: a refused import can leave its video at risk](export/refused-import-stays-at-risk.md)
+- [A retried or resumed import skipped its demotion](export/retried-import-stayed-hot.md)
 - [One stray file stopped an import](export/stray-file-stopped-import.md)
+- [Any 503 passed for the same cluster key](export/unavailable-passed-for-same-key.md)
+- [An export without a collection pause was complete, but lacked extents](export/unpaused-export-lacked-extents.md)
 - [A repeated export failed on slow disks](export/verification-timed-out-on-slow-disks.md)
 
 ## The Go client and the command line
@@ -278,6 +328,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [One hung node blocked a whole Go client](clients/client-http2.md)
 - [`Client.List` kept its first admin URLs](clients/client-list-endpoints.md)
 - [`upload` and `download` used other files than those named](clients/command-line-paths.md)
+- [Commands refused or misread ordinary input](clients/commands-misread-ordinary-input.md)
 - [A hangup lost the IDs of uploads in progress](clients/hangup-duplicated-uploads.md)
 - [A source whose `Seek` does nothing uploaded a suffix](clients/inert-seek.md)
 - [Ctrl-C on a pipeline stored a truncated video](clients/interrupted-pipeline.md)
@@ -286,13 +337,17 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`upload --resume` trusted its file](clients/resume-verification.md)
 - [`delete` ignored further IDs in one argument](clients/several-ids-in-one-argument.md)
 - [A silent download failed only after 11 minutes](clients/silent-download-waited-eleven-minutes.md)
+- [`Stat` failed during the conversion to TLS](clients/stat-failed-on-other-scheme.md)
 - [A drain made the client repeat its uploads](clients/upload-check-on-another-node.md)
 
 ## nginx and HAProxy
 
+- [HAProxy held deletes on a hung node](proxies/haproxy-held-deletes-on-hung-node.md)
 - [Hot reads through HAProxy wait 500 ms for a hung node](proxies/haproxy-hot-latency.md)
 - [Behind HAProxy, a browser accepted a truncated video](proxies/haproxy-http2-hid-truncation.md)
 - [Behind HAProxy, a verification outlives its client](proxies/haproxy-keeps-abandoned-verification.md)
+- [HAProxy kept an abandoned verification in an isolated region](proxies/haproxy-kept-verification-in-isolated-region.md)
+- [HAProxy repeated slow reads of nodes that answered everything](proxies/haproxy-repeated-slow-reads.md)
 - [nginx's cache after a power loss](proxies/nginx-cache-after-power-loss.md)
 - [nginx delayed a range, and never renewed a date](proxies/nginx-cache-fill.md)
 - [nginx failed beyond 128 viewers per worker](proxies/nginx-connection-limit.md)
@@ -302,19 +357,87 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [nginx sent bytes at wrong offsets](proxies/nginx-slices.md)
 - [nginx truncated a range after a long pause](proxies/nginx-truncated-paused-range.md)
 - [nginx sent uploads to a hung node of the other region](proxies/nginx-unchecked-upload-in-other-region.md)
+- [Half of a video's private URLs reached another node](proxies/private-url-routed-elsewhere.md)
 - [The proxies kept using a draining node](proxies/proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies/proxies-hung-nodes.md)
 - [A reload of a proxy truncates paused reads](proxies/reload-truncates-paused-reads.md)
 - [The runbooks let an isolated region refill nginx's cache after a takedown](proxies/takedown-behind-isolated-nginx.md)
 
+## The S3 gateway
+
+- [Commands of `coralreel-s3` succeeded without their effect](s3/commands-misread-their-input.md)
+- [A conditional upload in parts replaced the object](s3/conditions-were-dropped.md)
+- [Connections ended the gateway, got no answer, or delayed its exit](s3/connections-at-the-limits.md)
+- [A copy without conditions got `409` while its source was overwritten](s3/copy-conflicted-with-overwrites.md)
+- [A key that `DeleteObjects` denied had no audit line](s3/denied-key-of-a-batch-not-audited.md)
+- [The database's password appeared in an error and in a file name](s3/errors-and-file-names-had-passwords.md)
+- [A form stored another field as the object](s3/form-stored-another-field.md)
+- [On a full link, over half of the downloads of multipart objects were truncated](s3/full-link-truncated-downloads.md)
+- [The rotation of the CA stopped every gateway, while `/_health` said 200](s3/gateway-kept-its-old-ca.md)
+- [The guide's copy stored each video of 8 MiB or more again](s3/guide-copy-stored-bytes-again.md)
+- [The gateways' HAProxy trusted any certificate of the CA, and dropped stale reads](s3/haproxy-lacked-the-fixes-of-its-twin.md)
+- [A virtual-hosted write reached another bucket](s3/host-selected-another-bucket.md)
+- [One hung node delayed one upload by 33 to 45 s](s3/hung-node-delayed-upload-repeatedly.md)
+- [Invalid writes got `200`, and replaced data or lost their options](s3/invalid-writes-succeeded.md)
+- [A batch delete took effect and answered `500`](s3/large-response-got-500.md)
+- [The manual's upload lost parts, and its migration lost objects](s3/manual-truncated-uploads-and-skipped-keys.md)
+- [`?versionId=null` read past a `Deny`, and was refused to a key with every grant](s3/null-version-escaped-policy.md)
+- [A playlist with `Cache-Control: public` could be cached for an hour](s3/playlist-cached-for-an-hour.md)
+- [`aws:SourceIp` and `aws:SecureTransport` described the proxy](s3/policy-described-the-proxy.md)
+- [`?prefix=` changed the authorization of a read, and an empty prefix escaped a `Deny`](s3/policy-keys-in-wrong-requests.md)
+- [A `Deny` was accepted and never applied, and valid policies were refused](s3/policy-validation-differed-from-evaluation.md)
+- [A cached redirect led to `410`, and a redirected ETag failed `If-Match`](s3/redirect-outlived-its-target.md)
+- [Expiry deleted 1,000 objects after their rule's removal was acknowledged](s3/removed-rule-still-expired.md)
+- [A second `Cache-Control` line was dropped, so a private object became public to caches](s3/repeated-header-was-dropped.md)
+- [Responses named the wrong part, never ended, or lacked an element](s3/responses-misled-clients.md)
+- [A steady download at 24 kB/s was reset after 32 s](s3/slow-download-was-reset.md)
+- [With one machine down, 1,024 slow uploads blocked every S3 write](s3/slow-uploads-starved-journal.md)
+- [A truncated body in signed chunks, and undecoded framing, were stored with `200`](s3/truncated-or-framed-body-was-stored.md)
+- [A revoked key's upload replaced an object of a bucket that was created again](s3/upload-entered-recreated-bucket.md)
+- [A malformed lifecycle filter expired the whole bucket](s3/xml-content-was-ignored.md)
+
+## The S3 index
+
+- [Concurrent batch deletes stopped every S3 write, also after a restart](s3-index/batch-delete-blocked-all-writes.md)
+- [A checkpoint released the only usable journal](s3-index/checkpoint-released-unverified.md)
+- [Collection deleted what a database from `rebuild --until` needed](s3-index/collection-outran-rebuilt-copy.md)
+- [An acknowledged object got 404 after a PostgreSQL process had crashed](s3-index/crash-recovery-kept-identity.md)
+- [A flipped bit in the database gave wrong bytes](s3-index/damaged-row-was-served.md)
+- [Open: two copies of an index of release 0.5.0 can both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)
+- [`fsck` reported a gap in a complete journal](s3-index/fsck-false-gap.md)
+- [A full database disk made the writer upload journal videos without limit](s3-index/full-database-leaked-journal-videos.md)
+- [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)
+- [Maintenance followed the pool to a former primary](s3-index/maintenance-on-former-primary.md)
+- [A rebuild ended a pause of collection, and forgot pending collections](s3-index/rebuild-forgot-collection-state.md)
+- [A failover, a second rebuild or a lost page left a rebuild's tables incomplete](s3-index/rebuild-in-many-transactions.md)
+- [A rebuild relied on journal videos whose uploads had failed](s3-index/rebuild-trusted-failed-uploads.md)
+- [A rebuilt database lacked acknowledged writes, and was accepted](s3-index/rebuilt-database-not-fenced.md)
+- [`rebuild` and `replace-markers` refused an index that was intact](s3-index/recovery-refused-intact-index.md)
+- [A refused checkpoint kept its pages, and was repeated every 10 minutes](s3-index/refused-checkpoint-kept-pages.md)
+- [Replay silently chose the wrong branch](s3-index/replay-took-highest-epoch.md)
+- [A suspended SQLite gateway served old rows after a takeover](s3-index/resumed-sqlite-gateway-read-stale.md)
+- [A second import omitted the writes that were made during the first export](s3-index/second-import-dropped-later-writes.md)
+- [Ordinary settings of PostgreSQL made writes fail](s3-index/server-settings-blocked-writes.md)
+- [SQLite's write-ahead log grew while listings overlapped](s3-index/sqlite-log-grew.md)
+- [A standby site's gateway deleted the journal that its next import needed](s3-index/standby-checkpoint-blocked-import.md)
+- [A copy within one PostgreSQL server did not take over](s3-index/template-copy-skipped-takeover.md)
+- [Two copies of the database both acknowledged writes](s3-index/two-takeovers-succeeded.md)
+- [`rebuild --until` restored names without bytes, and failed for videos that it did not need](s3-index/until-restored-names-without-bytes.md)
+- [An index that had been rebuilt with `--until` failed `fsck` after the upgrade](s3-index/upgrade-after-until-refused.md)
+
 ## Configuration and deployment
 
 - [`init --add` gave an HTTPS cluster a plain HTTP node](deployment/added-node-scheme.md)
+- [`read_admin_token` exported a comment](deployment/admin-token-was-a-comment.md)
 - [`--check` accepted configurations that could not start](deployment/check-accepted-unstartable-configurations.md)
+- [A closed log pipe killed a node](deployment/closed-log-killed-node.md)
+- [Concurrent `secrets` commands lost a revocation](deployment/concurrent-secrets-lost-revocation.md)
 - [etcd used credentials that the controller had not accepted](deployment/etcd-read-unvalidated-credentials.md)
 - [A failed reload applied the new tokens](deployment/failed-reload-applied-tokens.md)
 - [The Debian package failed to install if its group existed](deployment/package-with-existing-group.md)
+- [A format permit formatted disks that had failed to mount](deployment/permit-formatted-unmounted-disks.md)
 - [Rotation skipped a process directory that is a symbolic link](deployment/rotation-skipped-symbolic-links.md)
+- [A token's name was ignored, and a rotation dropped its holder](deployment/token-name-was-ignored.md)
 - [A tokens file with bare CR line endings became one token](deployment/tokens-with-carriage-returns.md)
 
 ## Upgrades and rollbacks

@@ -1,0 +1,22 @@
+# What the fixes since 0.5.0 cost
+
+Release 0.5.0 and the fixed tree ran alternately, three times each, on one virtual machine with 32 cores of an AMD EPYC. Each bug's own entry has its other costs.
+
+## Writes of the S3 index
+
+`WRITE_COUNT=32000 RUN_COUNT=1 bench/s3-index.sh bin sqlite 10007`, on 16 cores. The host withheld much of the cores' time in these runs, so compare only within a row.
+
+| Per second | Connections | 0.5.0 | Fixed | Ratio of the medians |
+| --- | --- | --- | --- | --- |
+| PUTs of 8 bytes | 8,192 | 4,015 to 5,998 | 4,030 to 4,353 | 0.85 |
+| The same | 4,096 | 5,073 to 6,393 | 3,472 to 3,781 | 0.63 |
+| PUTs of 5 KB | 1,024 | 1,527 to 1,621 | 1,060 to 1,177 | 0.71 |
+| Multipart uploads of one part | 1,024 | 491 to 516 | 279 to 297 | 0.56 |
+| Deleted keys | 64 | 18,637 to 20,118 | 12,341 to 14,659 | 0.71 |
+
+The median latency of a PUT with 4,096 connections rose from 0.58 to 0.98 s. That fits [a batch that deletes its marker after its upload](s3-index-histories.md), which adds round trips between regions.
+[The checksums of rows](s3-index-checksums.md) add CPU time. The two were not measured apart here.
+
+## The standard mix
+
+At 112,000 reads a second, that host overloaded both releases: 23 to 34% of the hot reads failed with 0.5.0, and 20 to 31% with the fixes. Those runs show nothing.
