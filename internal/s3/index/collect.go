@@ -49,6 +49,15 @@ func (x *Index) commitEmptyBatch(ctx context.Context) error {
 	return err
 }
 
+// confirmDatabase returns nil if a quorum of the store shows that no other copy has taken over.
+func (x *Index) confirmDatabase(ctx context.Context, database verifiedDatabase) error {
+	current, err := readHead(ctx, database)
+	if err != nil {
+		return err
+	}
+	return x.checkMarkers(ctx, current.listConfirmedIDs(), x.store.ConfirmNotDeleted)
+}
+
 // collectVideos calls fenceCopies before and after its deletions. A database from `rebuild --until` may need these
 // videos, and it may have listed them at any time until they are deleted.
 func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies func(context.Context) error) (videoCount int, err error) {
@@ -58,8 +67,7 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies fu
 	}
 	garbageIDs := videoIDSet{}
 	err = database.runWithHead(ctx, func(q sqldb.Querier, current head) error {
-		// Until a segment records the takeover, another history may need these videos.
-		if current.awaitsTakeover() || !current.hasJournaledTerm() || current.getPauseEnd().After(now) {
+		if current.awaitsJournaledRebuild() || current.getPauseEnd().After(now) {
 			return nil
 		}
 		const selectGarbage = `SELECT video_id FROM s3_videos WHERE reference_count = 0 AND changed_at <= ?
@@ -70,14 +78,20 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies fu
 	if err != nil || len(garbageIDs) == 0 {
 		return 0, err
 	}
-	if err := fenceCopies(ctx); err != nil {
-		return 0, err
+	// A full store accepts no segment until these deletions. The batch then stays pending, and fences the copies
+	// once it can be stored, which their takeover has to wait for too.
+	isFenced := fenceCopies(ctx) == nil
+	if !isFenced {
+		if err := x.confirmDatabase(ctx, database); err != nil {
+			return 0, err
+		}
 	}
 	deletionContext, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	undeletedIDs, deletionErr := x.deleteVideos(deletionContext, slices.Collect(maps.Keys(garbageIDs)))
-
-	deletionErr = errors.Join(deletionErr, fenceCopies(ctx))
+	if isFenced {
+		deletionErr = errors.Join(deletionErr, fenceCopies(ctx))
+	}
 
 	// A video that cannot be deleted moves to the end of the order, so that it does not block the others.
 	const postpone = "UPDATE s3_videos SET changed_at = ? WHERE video_id = ?"

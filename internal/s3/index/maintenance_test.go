@@ -176,3 +176,27 @@ func TestRefusedCheckpointKeepsNoPages(t *testing.T) {
 		requireEqual(t, "pageCount", len(f.listJournalVideos(journal.KindPage)), 0)
 	})
 }
+
+func TestCollectionFreesAFullStore(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runInBubble(t, func(t *testing.T) {
+			f := newFixture(t, createSQLitePath)
+			f.putObject("key", "old")
+			f.putObject("key", "new")
+			f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+				if countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent) > 1 {
+					return "", client.ErrUnavailable
+				}
+				return upload()
+			})
+			f.submitRequest(buildDelete("absent"), ErrUnavailable)
+			if isRestarted { // The new server cannot upload the markers of its takeover.
+				requireSuccess(t, f.Close())
+				f = f.promoteCopy(dumpTables(t, f.openDatabase())).startGateway()
+			}
+			time.Sleep(DefaultCollectionDelay + time.Minute)
+			requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 1)
+			f.submitRequest(buildDelete("key"), nil)
+		})
+	}
+}

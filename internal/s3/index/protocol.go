@@ -158,6 +158,12 @@ func (s headState) isOwnedBy(serverID int64) bool { return s.OwnerID == serverID
 // hasJournaledTerm reports whether a segment records the last takeover, and with it the choice of a rebuild.
 func (s headState) hasJournaledTerm() bool { return s.Applied.Epoch >= s.Lineage.Term }
 
+// awaitsJournaledRebuild holds until the last batch of a rebuild is durable, and a segment records what it has
+// discarded. Until then, another history may need the videos that this one has released.
+func (s headState) awaitsJournaledRebuild() bool {
+	return s.Lineage.Term == noTerm || s.Pending == s.Applied || len(s.Lineage.Discarded) > 0 && !s.hasJournaledTerm()
+}
+
 // isUnchangedImport holds for an index from `rebuild --until` before its first change. It may be at a standby site, whose
 // next import can need any video that it has. So it neither expires a row nor releases a journal by itself.
 func (s headState) isUnchangedImport() bool {

@@ -6,6 +6,6 @@
 
 **Fix.** Collection commits an empty batch before and after each round of deletions, which makes every copy outdated. Empty batches alone make no weekly checkpoint due.
 
-**Cost.** Two batches for each round, and collection needs a cluster that accepts uploads.
+**Cost.** Two batches for each round. The first version required them, so [a full cluster stayed full](full-cluster-stopped-collection.md).
 
 **Tests.** `TestCollectionOutdatesARebuiltCopy`.
