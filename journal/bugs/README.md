@@ -405,6 +405,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A flipped bit in the database gave wrong bytes](s3-index/damaged-row-was-served.md)
 - [Open: two copies of an index of release 0.5.0 can both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)
 - [`fsck` reported a gap in a complete journal](s3-index/fsck-false-gap.md)
+- [`fsck` deleted what a concurrent `rebuild --keep-branch` needed](s3-index/fsck-outran-kept-branch.md)
 - [A full cluster never collected the garbage that filled it](s3-index/full-cluster-stopped-collection.md)
 - [A full database disk made the writer upload journal videos without limit](s3-index/full-database-leaked-journal-videos.md)
 - [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)

@@ -70,3 +70,21 @@ func TestMarkerProvesOnlyTheParentOfItsBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestOrphanDeletionOutdatesARebuiltCopy(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		uploadObject(f.videos.Store, "orphan")
+		options := f.options
+		options.IsGateway = false
+		var rebuiltOptions Options
+		options.Store = deletionHookStore{f.videos, func() { rebuiltOptions, _ = f.rebuildCopy() }}
+		requireEqual(t, "deletedOrphanCount", f.openProcess(options).runCheck(CheckOptions{ShouldDeleteOrphans: true}).DeletedOrphanCount, 1)
+		rebuiltOptions.IsGateway = false
+		x, err := Open(t.Context(), rebuiltOptions)
+		if err == nil {
+			requireSuccess(t, x.Close())
+		}
+		requireError(t, err, ErrStaleDatabase)
+	})
+}

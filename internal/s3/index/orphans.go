@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -99,7 +100,8 @@ func (c *consistencyCheck) deleteOrphans(ctx context.Context) error {
 		}
 		undeletedIDs, err := c.deleteVideos(ctx, orphanIDs)
 		c.report.DeletedOrphanCount += len(orphanIDs) - len(undeletedIDs)
-		if err != nil {
+		// A rebuild of a discarded branch may have listed these videos since their release.
+		if err := errors.Join(err, c.commitEmptyBatch(ctx)); err != nil {
 			return err
 		}
 	}
