@@ -214,7 +214,9 @@ func (b *batchTree) recordDiscard(until time.Time) {
 	defer b.nodeMutex.Unlock()
 	b.discardTimes = append(b.discardTimes, until)
 	for _, node := range b.nodes {
-		node.isDiscarded = node.isDiscarded || node.UnixMillis > until.UnixMilli()
+		// The rebuild may restore a batch that was never visible, and that a discarded one has superseded.
+		isSuperseded := !b.lastVisible.descendsFrom(node) && !node.descendsFrom(b.lastVisible)
+		node.isDiscarded = node.isDiscarded || isSuperseded || node.UnixMillis > until.UnixMilli()
 	}
 	b.lastVisible = b.lastVisible.findLastUntil(until)
 	for key, node := range b.lastWrites {
