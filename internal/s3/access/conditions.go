@@ -10,6 +10,9 @@ import (
 type condition struct {
 	key           *conditionKey
 	holdsIfAbsent bool
+	// isAmbiguousIfAbsent marks ForAnyValue with a negated operator. For an absent key, that is false by Amazon's
+	// documentation, and true in versitygw.
+	isAmbiguousIfAbsent bool
 	// evaluateValue fails for a value that its operator cannot compare.
 	evaluateValue func(value string) (holds bool, err error)
 }
@@ -25,13 +28,29 @@ func (c condition) holdsFor(request *Request, isDeny bool) bool {
 	}
 	value := c.key.getValue(request)
 	if value == nil {
-		return c.holdsIfAbsent
+		return c.holdsForAbsence(isDeny)
 	}
-	holds, err := c.evaluateValue(*value)
+	return c.holdsForValue(*value, isDeny)
+}
+
+func (c condition) holdsForAbsence(isDeny bool) bool {
+	return c.holdsIfAbsent || c.isAmbiguousIfAbsent && isDeny
+}
+
+func (c condition) holdsForValue(value string, isDeny bool) bool {
+	holds, err := c.evaluateValue(value)
 	if err != nil {
 		return isDeny
 	}
 	return holds
+}
+
+// hasChangedResult reports whether the condition admits an empty value that release 0.5.0 refused as an absent key,
+// or is part of an Allow that no longer admits an absent key.
+func (c condition) hasChangedResult(isDeny bool) bool {
+	admitsAbsence := c.holdsForAbsence(isDeny) != isDeny
+	admitsEmptyValue := c.key.canBeEmpty && c.holdsForValue("", isDeny) != isDeny
+	return !admitsAbsence && (admitsEmptyValue || c.isAmbiguousIfAbsent && !isDeny)
 }
 
 // parseConditions returns no condition with an error.
@@ -96,8 +115,9 @@ func parseCondition(operatorName string, keyMember member) (condition, error) {
 	}
 	matchValue, err := comparison.parseOperands(operands)
 	return condition{
-		key:           key,
-		holdsIfAbsent: isOptional || qualifier == "ForAllValues" || !isQualified && comparison.isNegated,
+		key:                 key,
+		holdsIfAbsent:       isOptional || qualifier == "ForAllValues" || !isQualified && comparison.isNegated,
+		isAmbiguousIfAbsent: qualifier == "ForAnyValue" && comparison.isNegated,
 		evaluateValue: func(value string) (bool, error) {
 			isMatch, err := matchValue(value)
 			return isMatch != comparison.isNegated, err
@@ -141,5 +161,8 @@ func parseNullCondition(key *conditionKey, operands []string) (condition, error)
 		return condition{}, err
 	}
 	holdsIfAbsent, err := matchAbsence("true")
-	return condition{key, holdsIfAbsent, func(string) (bool, error) { return matchAbsence("false") }}, err
+	return condition{
+		key: key, holdsIfAbsent: holdsIfAbsent,
+		evaluateValue: func(string) (bool, error) { return matchAbsence("false") },
+	}, err
 }

@@ -97,7 +97,7 @@ func (s policyStatement) listActions(request *Request) []auth.Action {
 			if clause.key.isDefinedFor(action) {
 				return !holdsIfDefined
 			}
-			return !clause.holdsIfAbsent
+			return !clause.holdsForAbsence(s.isDeny)
 		})
 	}
 	return actions

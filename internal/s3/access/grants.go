@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -144,7 +143,7 @@ func replaceStatements(bucketName string, document []byte, isRemoved func(id str
 			statements = append(statements, value)
 		}
 		statementCount += len(statements)
-		members[memberIndex].value, _ = json.Marshal(statements) // It has only values that JSON can express.
+		members[memberIndex].value = encodeValue(statements)
 	}
 	switch {
 	case !isChanged:

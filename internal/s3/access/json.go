@@ -31,11 +31,19 @@ func splitObject(value json.RawMessage) (members []member, isObject bool) {
 	return members, true
 }
 
+// encodeValue is json.Marshal without its six-byte escapes of &, < and >, which would count toward maxPolicyBytes.
+func encodeValue(value any) []byte {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value) // The callers have only values that JSON can express.
+	return bytes.TrimSpace(encoded.Bytes())
+}
+
 func encodeObject(members []member) []byte {
 	fields := make([][]byte, len(members))
 	for memberIndex, element := range members {
-		name, _ := json.Marshal(element.name) // A string has an encoding.
-		fields[memberIndex] = slices.Concat(name, []byte(":"), element.value)
+		fields[memberIndex] = slices.Concat(encodeValue(element.name), []byte(":"), element.value)
 	}
 	return slices.Concat([]byte("{"), bytes.Join(fields, []byte(",")), []byte("}"))
 }

@@ -39,6 +39,8 @@ func newUnsupportedError(format string, arguments ...any) error {
 type Policy struct {
 	bucketName string
 	statements []policyStatement
+	// compactedBytes is the size that maxPolicyBytes limits. A stored policy above that limit still applies.
+	compactedBytes int
 }
 
 type policyStatement struct {
@@ -64,6 +66,7 @@ func ParsePolicy(bucketName string, document []byte) (*Policy, error) {
 	if json.Compact(&compacted, document) != nil {
 		return policy, errInvalidJSON
 	}
+	policy.compactedBytes = compacted.Len()
 	members, _ := splitObject(compacted.Bytes())
 	documentErr := validateDocument(compacted.Bytes(), members)
 	firstErr := documentErr
@@ -87,8 +90,6 @@ func isStatementList(element member) bool { return strings.EqualFold(element.nam
 // validateDocument checks all but the statements themselves.
 func validateDocument(compacted []byte, members []member) error {
 	switch {
-	case len(compacted) > maxPolicyBytes:
-		return auth.ErrPolicyTooLarge
 	case !utf8.Valid(compacted):
 		return newMalformedError("The policy is not UTF-8")
 	case !slices.ContainsFunc(members, isStatementList):
@@ -259,6 +260,19 @@ func (p *Policy) IsPublic() bool {
 	})
 }
 
+// ListChangedConditionKeys returns the key of each condition that admits more than in release 0.5.0,
+// or that restricts an Allow further for an absent key.
+func (p *Policy) ListChangedConditionKeys() (keyNames []string) {
+	for _, element := range p.statements {
+		for _, clause := range element.conditions {
+			if clause.hasChangedResult(element.isDeny) && !slices.Contains(keyNames, clause.key.name) {
+				keyNames = append(keyNames, clause.key.name)
+			}
+		}
+	}
+	return keyNames
+}
+
 // CheckIndependentOfConnection returns an error if a condition needs Request.Connection.
 func (p *Policy) CheckIndependentOfConnection() error {
 	for _, element := range p.statements {
@@ -275,6 +289,9 @@ func (p *Policy) CheckIndependentOfConnection() error {
 // ValidatePolicy returns an s3err.APIError unless a new policy is valid, and names only existing access keys.
 func (a Accounts) ValidatePolicy(bucketName string, document []byte) (*Policy, error) {
 	policy, err := ParsePolicy(bucketName, document)
+	if policy.compactedBytes > maxPolicyBytes {
+		return nil, auth.ErrPolicyTooLarge
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"strconv"
@@ -18,8 +19,11 @@ import (
 
 const (
 	// maxBodyBytes is S3's limit of one PutObject or UploadPart.
-	maxBodyBytes      = 5 << 30
-	payloadHashOption = "x-amz-content-sha256"
+	maxBodyBytes        = 5 << 30
+	payloadHashOption   = "x-amz-content-sha256"
+	decodedLengthOption = "x-amz-decoded-content-length"
+	// chunkedContentLength is fasthttp's length of a body with Transfer-Encoding: chunked.
+	chunkedContentLength = -1
 	// framedPayloadPrefix starts each value of payloadHashOption that announces aws-chunked framing.
 	framedPayloadPrefix = "STREAMING-"
 )
@@ -113,18 +117,31 @@ func reportStalledBody(request *fasthttp.RequestCtx) {
 // io.EOF only if the HTTP body is complete, its framing and signatures are valid to their end, and it has the declared
 // length and digests. That holds for every form of authentication.
 func openContent(ctx context.Context, decoded io.Reader, declaredBytes int64) (io.Reader, error) {
-	isForm := getRequest(ctx).IsPost()
 	if err := validateFraming(ctx, decoded, declaredBytes); err != nil {
 		return nil, err
 	}
 	content := &contentReader{decoded: decoded, raw: getRawBody(ctx), maxBytes: declaredBytes}
-	if !isForm { // For a form, declaredBytes is only an upper bound.
-		content.minBytes = declaredBytes
+	if request := getRequest(ctx); !request.IsPost() { // For a form, declaredBytes is only an upper bound.
+		content.minBytes, content.maxBytes = findLengthRange(request, declaredBytes)
 	}
 	if content.minBytes > maxBodyBytes {
 		return nil, s3err.GetEntityTooLargeErr(content.minBytes, maxBodyBytes)
 	}
 	return verifyContentDigests(ctx, content)
+}
+
+// findLengthRange returns the permitted sizes of a PUT's content. declaredBytes is 0 for a plain body with
+// Transfer-Encoding: chunked, which ends with its last chunk.
+func findLengthRange(request *fasthttp.RequestCtx, declaredBytes int64) (minBytes, maxBytes int64) {
+	header := &request.Request.Header
+	if header.ContentLength() != chunkedContentLength {
+		return declaredBytes, declaredBytes // Like S3, this ignores a larger decodedLengthOption beside Content-Length.
+	}
+	text := cmp.Or(string(header.Peek(decodedLengthOption)), findQueryOption(request, decodedLengthOption))
+	if decodedBytes, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return decodedBytes, decodedBytes
+	}
+	return 0, math.MaxInt64
 }
 
 // validateFraming refuses a request that announces framing or a trailer which decoded would not verify and remove.
@@ -145,7 +162,7 @@ func validateFraming(ctx context.Context, decoded io.Reader, declaredBytes int64
 			isIgnored = !isDecoded && strings.HasPrefix(value, framedPayloadPrefix)
 		case "content-encoding":
 			isIgnored = !isDecoded && !isVerbatim && utils.HasAwsChunkedEncoding(value)
-		case "x-amz-decoded-content-length":
+		case decodedLengthOption:
 			decodedBytes, err := strconv.ParseInt(value, 10, 64)
 			isIgnored = err != nil || decodedBytes < declaredBytes // The difference would be framing.
 		}

@@ -25,7 +25,8 @@ var (
 	completionSchema = documentSchema{
 		"":                        "CompleteMultipartUpload",
 		"CompleteMultipartUpload": "Part*",
-		"Part":                    "PartNumber ETag" + listChecksumElements(),
+		// Some clients repeat the parts of ListParts. The ETag already identifies the bytes of a part.
+		"Part": "PartNumber ETag Size LastModified" + listChecksumElements(),
 	}
 	bucketSchema = documentSchema{
 		"":                          "CreateBucketConfiguration",

@@ -15,7 +15,11 @@ import (
 	"github.com/versity/versitygw/s3err"
 )
 
-const fileField = "file"
+const (
+	fileField = "file"
+	// finalLineEnd is optional after the closing boundary of a form.
+	finalLineEnd = "\r\n"
+)
 
 // formFields are the fields without the prefix "x-amz-" that the gateway applies or validates.
 var formFields = parsePatterns(`acl bucket cache-control content-disposition content-encoding content-language
@@ -76,23 +80,26 @@ func replaceFormFile(request *fasthttp.RequestCtx) error {
 	}
 	raw.isRecording = false
 	body := verifyHeaderDigests(request, io.MultiReader(bytes.NewReader(raw.formPrefix), raw))
-	file := &formFile{MpFileReader: form.FileRdr, body: body, parts: multipart.NewReader(body, findFormBoundary(request))}
+	parts := multipart.NewReader(body, findFormBoundary(request))
+	file := &formFile{MpFileReader: form.FileRdr, body: body, parts: parts, proposedBytes: form.ProposedSize}
 	if err := file.findContent(form.Fields); err != nil {
 		return convertFormError(err)
 	}
 	form.FileRdr = file
+	form.ProposedSize += int64(len(finalLineEnd)) // The library limits the file to this size, and has subtracted that line end.
 	request.SetUserValue(string(utils.ContextKeyObjectPostResult), form)
 	return nil
 }
 
 // formFile reads the field "file". It returns io.EOF only once the rest of the form is valid too.
 type formFile struct {
-	// MpFileReader only supplies the size that an EntityTooLarge reports.
+	// MpFileReader and proposedBytes only supply the size that an EntityTooLarge reports.
 	utils.MpFileReader
-	body      io.Reader
-	parts     *multipart.Reader
-	content   *multipart.Part
-	readBytes int64
+	proposedBytes int64
+	body          io.Reader
+	parts         *multipart.Reader
+	content       *multipart.Part
+	readBytes     int64
 }
 
 // findContent skips the parts before the file, each of which must be in fields.
@@ -162,6 +169,14 @@ func (f *formFile) validateRest() error {
 }
 
 func (f *formFile) Length() int64 { return f.readBytes }
+
+// BufferedSize returns the size that an EntityTooLarge reports, which is an estimate for a large file.
+func (f *formFile) BufferedSize() (int64, bool) {
+	if sizeBytes, isKnown := f.MpFileReader.BufferedSize(); isKnown {
+		return sizeBytes, true
+	}
+	return max(f.proposedBytes, f.readBytes), true
+}
 
 func convertFormError(err error) error {
 	if s3Error, isS3Error := errors.AsType[s3err.S3Error](err); isS3Error || err == nil {

@@ -85,7 +85,7 @@ func (b *objectBackend) answerPolicyQuery(request *fasthttp.RequestCtx, bucket *
 	}
 }
 
-// loadPolicy logs a stored policy that PutBucketPolicy would refuse.
+// loadPolicy logs a stored policy that cannot be evaluated as written, or whose result an upgrade changes.
 func (b *objectBackend) loadPolicy(bucket *index.Bucket) *access.Policy {
 	if policy, isCached := b.policyCache.policies.Get(bucket); isCached {
 		return policy
@@ -95,11 +95,15 @@ func (b *objectBackend) loadPolicy(bucket *index.Bucket) *access.Policy {
 		b.Logger.Error("the bucket's policy cannot be evaluated as written, so an affected Deny applies and an affected Allow does not",
 			"bucket", bucket.Name, "error", invalid.BaseError().Description)
 	}
+	if keyNames := policy.ListChangedConditionKeys(); len(keyNames) > 0 {
+		b.Logger.Warn("the bucket's policy treats an empty or absent condition key differently from release 0.5.0",
+			"bucket", bucket.Name, "conditionKeys", keyNames)
+	}
 	b.policyCache.policies.Add(bucket, policy)
 	return policy
 }
 
-// CheckPolicies logs each stored policy that cannot be evaluated as written, before a request needs it.
+// CheckPolicies logs the faults of each stored policy, before a request needs it.
 func (s *Server) CheckPolicies(ctx context.Context) error {
 	buckets, err := s.backend.Index.ListBuckets(ctx)
 	for _, bucket := range buckets {

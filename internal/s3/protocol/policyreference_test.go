@@ -80,7 +80,7 @@ func compareReferenceOperand(operator, operand, value string) bool {
 	}
 }
 
-func (c referenceCondition) holdsFor(values map[string]string) bool {
+func (c referenceCondition) holdsFor(values map[string]string, isDeny bool) bool {
 	value, isPresent := values[c.key]
 	isNegated := strings.Contains(c.operator, "Not")
 	switch {
@@ -93,7 +93,7 @@ func (c referenceCondition) holdsFor(values map[string]string) bool {
 	case c.suffix == "IfExists":
 		return true
 	case c.qualifier != "":
-		return c.qualifier == "ForAllValues:"
+		return c.qualifier == "ForAllValues:" || isNegated && isDeny
 	default:
 		return isNegated
 	}
@@ -109,7 +109,9 @@ func isAllowedByReference(statements []referenceStatement, principal string, nee
 		coversResource := slices.ContainsFunc(element.resources, func(pattern string) bool {
 			return matchesWildcards(pattern, "arn:aws:s3:::"+needed.resource)
 		})
-		hasFalseCondition := slices.ContainsFunc(element.conditions, func(c referenceCondition) bool { return !c.holdsFor(needed.values) })
+		hasFalseCondition := slices.ContainsFunc(element.conditions, func(c referenceCondition) bool {
+			return !c.holdsFor(needed.values, element.effect == "Deny")
+		})
 		if (element.principal == "*" || element.principal == principal) && coversAction && coversResource && !hasFalseCondition {
 			if element.effect == "Deny" {
 				return false
