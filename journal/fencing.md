@@ -28,9 +28,12 @@ A refused node fetches the map from the refusing peer, and dials its own address
 **Wrong guess.** The first version stopped etcd after a refusal and a failed dial of its own address. With 18 test clusters and a bulk demotion on four cores, both were timeouts, and all three controllers stopped.
 Now a verification gets the grace period of any handshake, a controller stops only if another process answers, and a node takes timeouts at an unchanged address for an overload for 30 s.
 
+**Second wrong guess.** The node's own dial was taken as proof in both directions. [It is neither](bugs/membership/own-dial-decided-the-fence.md), so a node whose heartbeats are not accepted now also asks a sample of its peers.
+
 ## Costs and limits
 
 - The first call between two runs that have no connection in the other direction waits three more round trips. That was not measured on a large cluster.
 - A process that is not in a server's map is admitted, because a new node calls before that map arrives.
 - A server whose map predates a move accepts the former process until it has the new map.
 - A former node that reaches nobody serves what an isolated node serves.
+- A former node that finds itself at its address never sees its replacement. If it regains the address, it serves again without `--replace`.

@@ -27,6 +27,13 @@ const (
 // ErrFenced is the answer of a process that is not the one at its node's address.
 var ErrFenced = errors.New("this process is not the one at its node's address")
 
+// FenceTransport is the part of rpc.Transport that UpdateFence uses.
+type FenceTransport interface {
+	rpc.Caller
+	CheckOwnAddress(ctx context.Context) (isOwn bool, err error)
+	SetFenced(isFenced bool)
+}
+
 // fenceState belongs to UpdateFence, except for its atomic fields and its trigger.
 type fenceState struct {
 	err                 atomic.Pointer[error]
@@ -39,6 +46,8 @@ type fenceState struct {
 	isSuperseded   bool   // another process has answered at the node's address since then
 	// firstTimeoutAt and lastTimeoutAt delimit the latest series of checks that have timed out after a refusal.
 	firstTimeoutAt, lastTimeoutAt time.Time
+	// refusedSince is the start of the present series of checks with the result admissionRefused, or zero.
+	refusedSince time.Time
 }
 
 // CheckFence returns ErrFenced while this process must answer no client. It is one atomic load.
@@ -55,22 +64,27 @@ func (a *Agent) HandleRefusal(peer string) {
 	a.fence.trigger.Fire()
 }
 
-// MaintainFence calls UpdateFence after a refusal or a change of the address, and while the process is fenced, until ctx ends.
+// MaintainFence calls UpdateFence after a refusal, and periodically while needsCheck holds, until ctx ends.
 // It fails if a superseded process regains the address, because only a start checks which writes its disks have missed.
-func (a *Agent) MaintainFence(ctx context.Context, transport *rpc.Transport) error {
+func (a *Agent) MaintainFence(ctx context.Context, transport FenceTransport) error {
 	fence := &a.fence
 	a.Subscribe(func(*clustermap.Map) { fence.trigger.Fire() })
 	for {
-		if a.CheckFence() != nil || fence.refuser.Load() != nil || a.getAddress() != fence.checkedAddress {
+		if a.needsCheck() || fence.refuser.Load() != nil {
 			if a.UpdateFence(ctx, transport) && fence.isSuperseded {
 				return fmt.Errorf("address=%s leads to this process again, after another one has run there: start it with --replace", fence.checkedAddress)
 			}
 			wait.Sleep(ctx, minCheckInterval)
 		}
-		if a.CheckFence() == nil {
-			fence.trigger.WaitForRequest(ctx)
-		} else {
+		switch {
+		case a.CheckFence() != nil:
 			wait.Sleep(ctx, protocol.HeartbeatInterval)
+		case a.needsCheck():
+			waitCtx, cancel := context.WithTimeout(ctx, protocol.HeartbeatInterval)
+			fence.trigger.WaitForRequest(waitCtx)
+			cancel()
+		default:
+			fence.trigger.WaitForRequest(ctx)
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -78,8 +92,13 @@ func (a *Agent) MaintainFence(ctx context.Context, transport *rpc.Transport) err
 	}
 }
 
+// needsCheck also holds until this process has answered at the node's address, because peers of release 0.5.0 send no refusal.
+func (a *Agent) needsCheck() bool {
+	return a.CheckFence() != nil || a.getAddress() != a.fence.locatedAddress || !a.fence.refusedSince.IsZero()
+}
+
 // UpdateFence dials the node's address, and reports whether this process answers there. Its calls must not overlap.
-func (a *Agent) UpdateFence(ctx context.Context, transport *rpc.Transport) (isOwn bool) {
+func (a *Agent) UpdateFence(ctx context.Context, transport FenceTransport) (isOwn bool) {
 	fence, refuser := &a.fence, a.fence.refuser.Swap(nil)
 	if refuser != nil {
 		a.store.FetchNewerMap(ctx, transport, *refuser)
@@ -95,29 +114,50 @@ func (a *Agent) UpdateFence(ctx context.Context, transport *rpc.Transport) (isOw
 	dialCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	isOwn, err := transport.CheckOwnAddress(dialCtx)
-	networkErr, isNetworkError := errors.AsType[net.Error](err)
-	switch {
-	case fence.isSuperseded || ctx.Err() != nil:
-	case err == nil && !isOwn:
+	if fence.isSuperseded || ctx.Err() != nil {
+		return isOwn
+	}
+	if err == nil && !isOwn {
 		fence.isSuperseded = fence.locatedAddress != ""
 		transport.SetFenced(true)
 		a.setFence("the node has moved or was replaced, and another process runs at its new address: stop this one")
-	case isOwn || fence.isHeartbeatAccepted.Load():
-		if isOwn {
-			fence.locatedAddress = fence.checkedAddress
-		}
-		transport.SetFenced(false)
+		return false
+	}
+	if isOwn {
+		fence.locatedAddress = fence.checkedAddress
+	}
+	// The transport stays open from here on, because the peers' answers decide.
+	transport.SetFenced(false)
+	result := admissionUnknown
+	if fence.isHeartbeatAccepted.Load() {
+		result = admissionGranted
+	} else if refuser != nil || a.CheckFence() != nil || !fence.refusedSince.IsZero() {
+		result = a.fetchAdmission(ctx, transport, refuser)
+	}
+	isRefusalLasting := fence.recordAdmission(result, time.Now())
+	networkErr, isNetworkError := errors.AsType[net.Error](err)
+	switch {
+	case ctx.Err() != nil:
+	case result == admissionGranted || isOwn && !isRefusalLasting:
 		if fence.err.Swap(nil) != nil {
 			a.logger.Info("this process is the one at its node's address, and serves again", "address", fence.checkedAddress)
 		}
-	case refuser != nil && isNetworkError && networkErr.Timeout() && fence.recordTimeout(time.Now()):
-	case refuser != nil:
-		// The transport stays open for the heartbeats: behind NAT, only their acceptance ends this state.
+	case refuser != nil && isNetworkError && networkErr.Timeout() && fence.recordTimeout(time.Now()) && !isRefusalLasting:
+	case refuser != nil || isRefusalLasting:
 		a.setFence("its peers do not find it there: stop it if the node has moved or was replaced, and otherwise check the network")
-	default:
-		transport.SetFenced(false)
 	}
 	return isOwn
+}
+
+// recordAdmission reports whether the peers have refused this process for maxTimeoutPeriod. Only admissionGranted ends that.
+func (fence *fenceState) recordAdmission(result admissionResult, now time.Time) (isRefusalLasting bool) {
+	switch {
+	case result == admissionGranted || result == admissionUnknown && fence.err.Load() == nil:
+		fence.refusedSince = time.Time{}
+	case result == admissionRefused && fence.refusedSince.IsZero():
+		fence.refusedSince = now
+	}
+	return !fence.refusedSince.IsZero() && now.Sub(fence.refusedSince) >= maxTimeoutPeriod
 }
 
 // recordTimeout reports whether an overload may explain a check that has timed out after a refusal.
