@@ -94,6 +94,8 @@ type controller struct {
 	diskSpace atomic.Pointer[protocol.DiskSpace]
 	// refuser is the last peer that has refused a call since the last check of this process's address, or nil.
 	refuser atomic.Pointer[string]
+	// isSuperseded is true if a majority of the controllers answered the last poll with rpc.ErrSuperseded.
+	isSuperseded atomic.Bool
 	// waitReason says why session is nil.
 	waitReason atomic.Pointer[string]
 	// changeMutex serializes this process's map changes, which would otherwise conflict.

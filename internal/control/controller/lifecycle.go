@@ -156,8 +156,9 @@ func (c *controller) startSession(ctx context.Context) error {
 	return nil
 }
 
-// checkOwnAddress fails if another process with this controller's certificate answers at its address in the map. Behind NAT
-// or a proxy none may answer, which is an error only if refuser has refused a call and no majority answers this process's polls.
+// checkOwnAddress fails if another process with this controller's certificate answers at its address in the map, to this
+// process or to a majority of the controllers: the host name of a replaced machine may still resolve to itself.
+// Behind NAT or a proxy none may answer, which is an error only if refuser has refused a call and no majority answers this process's polls.
 func (c *controller) checkOwnAddress(ctx context.Context, refuser *string) error {
 	if refuser != nil {
 		c.store.FetchNewerMap(ctx, c.transport, *refuser)
@@ -165,7 +166,7 @@ func (c *controller) checkOwnAddress(ctx context.Context, refuser *string) error
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	switch isOwn, err := c.transport.CheckOwnAddress(ctx); {
-	case err == nil && !isOwn:
+	case err == nil && !isOwn || c.isSuperseded.Load():
 		return fmt.Errorf("%w=%s at address=%s: stop this one if it is a clone, or was moved or replaced",
 			errAddressTaken, c.configuration.Name, c.getOwnAddress())
 	case err != nil && refuser != nil && len(c.lastRound.Load().replies)*2 <= len(c.store.GetMap().Controllers):

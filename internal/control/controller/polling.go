@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
 // Every controller polls every other. The interval plus the timeout is below relayWindow.
@@ -268,23 +270,28 @@ func (c *controller) getRaftStatus() (*session, etcdmember.Status) {
 	return nil, etcdmember.Status{}
 }
 
-// pollControllers returns the replies of the controllers that answer, this one included.
+// pollControllers returns the replies of the controllers that answer, this one included. It updates isSuperseded.
 func (c *controller) pollControllers(ctx context.Context, request pollRequest) map[string]pollReply {
 	replies := map[string]pollReply{c.configuration.Name: c.handlePoll(c.configuration.Name, request)}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
-	for _, peer := range c.store.GetMap().Controllers {
+	controllers, supersededCount := c.store.GetMap().Controllers, 0
+	for _, peer := range controllers {
 		if peer.Name == c.configuration.Name {
 			continue
 		}
 		requests.Go(func() {
-			if reply, err := protocol.Call[pollReply](ctx, c.transport, peer.Name, protocol.MethodPoll, pollTimeout, request); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
+			reply, err := protocol.Call[pollReply](ctx, c.transport, peer.Name, protocol.MethodPoll, pollTimeout, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
 				replies[peer.Name] = reply
+			} else if errors.Is(err, rpc.ErrSuperseded) {
+				supersededCount++
 			}
 		})
 	}
 	requests.Wait()
+	c.isSuperseded.Store(2*supersededCount > len(controllers))
 	return replies
 }

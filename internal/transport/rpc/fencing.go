@@ -29,11 +29,23 @@ const (
 var (
 	// ErrRefused reports that the peer does not find the calling process at its address. It is recognized by its text.
 	ErrRefused = errors.New("the peer refuses this process, because it does not find it at its address in the cluster map")
+	// ErrSuperseded is the ErrRefused of a peer whose dial has found another process there, which no overload can cause.
+	ErrSuperseded = fmt.Errorf("%w: another process answers there", ErrRefused)
 	// ErrFenced reports that SetFenced is in effect on either side of a call.
 	ErrFenced = errors.New("the process is fenced, because another one runs at its address in the cluster map")
 
 	errPeerReplaced = errors.New("another process answers at its address")
 )
+
+// parseRefusal returns the refusal that has the given text, or nil.
+func parseRefusal(text string) error {
+	for _, refusal := range []error{ErrRefused, ErrSuperseded} {
+		if text == refusal.Error() {
+			return refusal
+		}
+	}
+	return nil
+}
 
 // location is what the dials have found at a peer's address. The peer's mutex guards it.
 type location struct {
@@ -42,6 +54,7 @@ type location struct {
 
 	isVerifying bool
 	failedAt    instant       // start of the latest verification that did not find its caller
+	refusal     error         // of that verification: ErrRefused or ErrSuperseded
 	changes     chan struct{} // closed at the next change; nil while nobody waits
 }
 
@@ -170,13 +183,13 @@ func (handler *runningHandler) waitForAdmission() error {
 		if !isAdmitted && !hasFailed && !peer.location.isVerifying {
 			peer.location.isVerifying = transport.startGoroutine(func() { peer.verifyCaller(source.incarnation.Load()) })
 		}
-		changes := peer.location.watchChanges()
+		changes, refusal := peer.location.watchChanges(), peer.location.refusal
 		peer.mutex.Unlock()
 		if isAdmitted {
 			return nil
 		}
 		if hasFailed {
-			return ErrRefused
+			return refusal
 		}
 		select {
 		case <-changes:
@@ -222,7 +235,10 @@ func (peer *peer) verifyCaller(expectedIncarnation uint64) {
 		failures = peer.recordLocationLocked(established, incarnation)
 	}
 	if peer.locatedIncarnation.Load() != expectedIncarnation && needsDial {
-		peer.location.failedAt = startedAt
+		peer.location.failedAt, peer.location.refusal = startedAt, ErrRefused
+		if incarnation != 0 && incarnation != expectedIncarnation {
+			peer.location.refusal = ErrSuperseded
+		}
 	}
 	peer.location.isVerifying = false
 	peer.location.notifyChange()

@@ -45,6 +45,9 @@ func TestMovedCallerIsRefusedWithoutAReplacement(t *testing.T) {
 	if refusalCount.Load() != classCount {
 		t.Errorf("refusalCount=%d, expected %d", refusalCount.Load(), classCount)
 	}
+	if err := callServer(former, nil).Err; errors.Is(err, ErrSuperseded) {
+		t.Errorf("err=%v, although no process with the caller's name answers", err)
+	}
 
 	cluster.routes.Store("client", formerRoute)
 	server.DisconnectMovedPeers()
@@ -58,7 +61,7 @@ func TestCallerThatWasReplacedUnderItsAddressIsRefused(t *testing.T) {
 	testsupport.RequireSuccess(t, callClient().Err)
 	replacement := cluster.startTransport("client", Options{GetEpoch: func() uint64 { return 2 }})
 	expectCalls(t, replacement, nil)
-	expectCalls(t, former, ErrRefused)
+	expectCalls(t, former, ErrSuperseded)
 	if response := callClient(); response.Err != nil || response.Epoch != 2 {
 		t.Errorf("response=%+v, expected one from the replacement", response)
 	}

@@ -103,8 +103,8 @@ func (target *outbound) handleMessage(loop *eventloop.Loop, incoming message) er
 			err = errRequestBudget
 			target.dropMessage(incoming.callID)
 			target.scheduleFlush(loop)
-		} else if err.Error() == ErrRefused.Error() {
-			err = ErrRefused
+		} else if refusal := parseRefusal(err.Error()); refusal != nil {
+			err = refusal
 			target.transport.options.OnRefusal(target.peer.name)
 		}
 		target.completeCall(loop, incoming.callID, Response{Epoch: incoming.epoch, Err: err})

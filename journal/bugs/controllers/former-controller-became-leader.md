@@ -6,10 +6,10 @@
 
 **Cause.** A move only updated the peer URL of the etcd member, and a member dials its own Raft streams. The process checked its address only before it started etcd.
 
-**Fix.** A move removes the member, so etcd refuses its ID everywhere, also if the directory was copied. The command waits for that removal. The other controllers [refuse its calls](../../fencing.md), and it stops etcd when another process answers at its address.
+**Fix.** A move removes the member, so etcd refuses its ID everywhere, also if the directory was copied. The command waits for that removal. The other controllers [refuse its calls](../../fencing.md), and it stops etcd when another process answers at its address, to its own dial or to a majority of the controllers. The first version trusted only its own dial, and an independent test of fencing showed that a host name that resolves to itself defeats it.
 
 **Cost.** A controller that moves with its directory rejoins as a learner, and cannot help to form a quorum before that.
 
 **Limit.** Two processes with one `peer_url` and copies of one directory share a member ID until the former one notices a refusal, within about a second. etcd has no hook by which a dial could name its process. `TestMemberThatIsNotAtItsPeerURLDoesNotVote` is its expected failure.
 
-**Tests.** `TestControllerThatWasPausedDuringItsMoveStopsVoting`, `TestMembersFollowOnlyTheStoredMap`.
+**Tests.** `TestControllerThatWasPausedDuringItsMoveStopsVoting`, `TestControllerThatFindsItselfAtItsAddressStopsVoting`, `TestMembersFollowOnlyTheStoredMap`.

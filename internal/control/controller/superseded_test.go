@@ -1,0 +1,42 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/control/controller/controltest"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+// startBareTransport serves no method under the named controller's certificate, and returns its address.
+func startBareTransport(t *testing.T, cluster *controltest.Cluster, name, listenAddress string, routes map[string]rpc.Route) string {
+	credentials, err := secrets.LoadCredentials(cluster.GetControllerConfig(name).CredentialsDirectory)
+	testsupport.RequireSuccess(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", listenAddress)
+	testsupport.RequireSuccess(t, err)
+	transport, err := rpc.NewTransport(rpc.Options{
+		Credentials: credentials,
+		Resolve:     func(peer string) (rpc.Route, bool) { route, ok := routes[peer]; return route, ok },
+		Handler:     func(context.Context, rpc.Incoming) ([]byte, error) { return nil, errors.ErrUnsupported },
+	})
+	testsupport.RequireSuccess(t, err)
+	go func() { _ = transport.Serve(listener) }() // It ends with Close.
+	t.Cleanup(func() { _ = transport.Close() })
+	return listener.Addr().String()
+}
+
+// The controller's own dial reaches itself, and those of the other controllers reach its replacement.
+func TestControllerThatFindsItselfAtItsAddressStopsVoting(t *testing.T) {
+	const name = "west-controller"
+	cluster := controltest.Start(t)
+	routes := map[string]rpc.Route{name: {Address: startBareTransport(t, cluster, name, "127.0.0.1:0", nil)}}
+	for _, peer := range []string{"east-controller", "central-controller"} {
+		cluster.StopController(peer)
+		startBareTransport(t, cluster, peer, cluster.GetControllerConfig(peer).Network.ListenAddress, routes)
+	}
+	waitForProblem(cluster, name, "another process runs as controller")
+}
