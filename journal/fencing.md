@@ -19,7 +19,7 @@ A pong already carried a random incarnation of the server. A connection now begi
 The first pong on any dialed connection says who runs at the peer's address. Peers in a cell dial each other anyway, so most verifications need no further handshake.
 A request from another incarnation waits for a new dial. Its result holds until the address changes or another process is found there, so a later one-way cut changes nothing.
 
-A replacement calls its whole cell, but only one controller. So a controller also verifies a caller again after 10 s of silence.
+A replacement calls its whole cell, but only one controller. So a controller also verifies a caller again after 10 s of silence, and when its heartbeat says that another peer has refused it.
 Four methods stay open: three that read the map or a controller's state, and `recover`, whose founder may have only outdated addresses.
 A caller without an incarnation runs release 0.5.0, and is admitted until format version 3 ends its connections.
 

@@ -237,6 +237,9 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 	switch incoming.Method {
 	case protocol.MethodHeartbeat:
 		return protocol.Serve(incoming, func(heartbeat protocol.Heartbeat) (protocol.HeartbeatReply, error) {
+			if heartbeat.WasRefused {
+				c.transport.RefreshLocation(incoming.Peer)
+			}
 			return c.handleHeartbeat(incoming.Peer, heartbeat), nil
 		})
 	case protocol.MethodGetState:

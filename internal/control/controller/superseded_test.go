@@ -5,14 +5,16 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/controltest"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
-// startBareTransport serves no method under the named controller's certificate, and returns its address.
+// startBareTransport serves no method under the named process's certificate, and returns its address.
 func startBareTransport(t *testing.T, cluster *controltest.Cluster, name, listenAddress string, routes map[string]rpc.Route) string {
 	credentials, err := secrets.LoadCredentials(cluster.GetControllerConfig(name).CredentialsDirectory)
 	testsupport.RequireSuccess(t, err)
@@ -39,4 +41,22 @@ func TestControllerThatFindsItselfAtItsAddressStopsVoting(t *testing.T) {
 		startBareTransport(t, cluster, peer, cluster.GetControllerConfig(peer).Network.ListenAddress, routes)
 	}
 	waitForProblem(cluster, name, "another process runs as controller")
+}
+
+// The replacement takes over the listener of the former process and calls nobody, so only a new dial can find it.
+func TestControllerRefusesAFormerProcessThatAnotherPeerHasRefused(t *testing.T) {
+	const name = "east-1"
+	cluster := controltest.Start(t)
+	former := cluster.Nodes[name]
+	callController := func() error {
+		_, err := protocol.Call[protocol.SettingsReport](t.Context(), former.Transport, "east-controller", protocol.MethodGetSettings, time.Minute, struct{}{})
+		return err
+	}
+	cluster.WaitUntil("the controller admits the node", func() bool { return callController() == nil })
+	testsupport.RequireSuccess(t, former.Listener.Close())
+	startBareTransport(t, cluster, name, former.Listener.Addr().String(), nil)
+	cluster.WaitUntil("the controller refuses the former process", func() bool {
+		former.HandleRefusal("east-0")
+		return errors.Is(callController(), rpc.ErrRefused)
+	})
 }

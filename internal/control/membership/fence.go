@@ -39,6 +39,7 @@ type fenceState struct {
 	err                 atomic.Pointer[error]
 	refuser             atomic.Pointer[string] // the last peer that has refused a call since the last check, or nil
 	isHeartbeatAccepted atomic.Bool            // by any controller, in the last round
+	wasRefused          atomic.Bool            // since the last heartbeat
 	trigger             wait.Trigger
 
 	checkedAddress string
@@ -61,6 +62,7 @@ func (a *Agent) CheckFence() error {
 // HandleRefusal implements rpc.Options.OnRefusal.
 func (a *Agent) HandleRefusal(peer string) {
 	a.fence.refuser.Store(&peer)
+	a.fence.wasRefused.Store(true)
 	a.fence.trigger.Fire()
 }
 

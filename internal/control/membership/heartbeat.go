@@ -73,6 +73,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	isAccepted := false
 	defer func() { a.fence.isHeartbeatAccepted.Store(isAccepted) }()
 	for _, controller := range orderControllers(current, a.index) {
+		heartbeat.WasRefused = a.fence.wasRefused.Swap(false) || heartbeat.WasRefused
 		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)
 		if err != nil {
 			a.logger.Debug("heartbeat failed", "controller", controller, "error", err)

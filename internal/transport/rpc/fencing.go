@@ -52,10 +52,11 @@ type location struct {
 	address  string
 	dialedAt instant // start of the dial that found peer.locatedIncarnation at address
 
-	isVerifying bool
-	failedAt    instant       // start of the latest verification that did not find its caller
-	refusal     error         // of that verification: ErrRefused or ErrSuperseded
-	changes     chan struct{} // closed at the next change; nil while nobody waits
+	isRefreshing bool
+	isVerifying  bool
+	failedAt     instant       // start of the latest verification that did not find its caller
+	refusal      error         // of that verification: ErrRefused or ErrSuperseded
+	changes      chan struct{} // closed at the next change; nil while nobody waits
 }
 
 func (location *location) watchChanges() <-chan struct{} {
@@ -84,6 +85,25 @@ func (transport *Transport) isMethodFenced(method uint8) bool {
 func (transport *Transport) CheckOwnAddress(ctx context.Context) (isOwn bool, err error) {
 	_, incarnation, err := transport.getPeer(transport.options.Credentials.GetName()).fetchIncarnation(ctx)
 	return incarnation == transport.incarnation, err
+}
+
+// RefreshLocation dials the peer's address in the background. If another process answers there, the one that was admitted so
+// far is refused from then on. A failed dial changes nothing.
+func (transport *Transport) RefreshLocation(peerName string) {
+	peer := transport.getPeer(peerName)
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	peer.location.isRefreshing = peer.location.isRefreshing || transport.startGoroutine(func() {
+		established, incarnation, err := peer.fetchIncarnation(transport.networkContext)
+		var failures []failure
+		peer.mutex.Lock()
+		if err == nil {
+			failures = peer.recordLocationLocked(established, incarnation)
+		}
+		peer.location.isRefreshing = false
+		peer.mutex.Unlock()
+		reportFailures(failures)
+	})
 }
 
 // fetchIncarnation uses a connection of its own, because an established one may lead to a former process.

@@ -113,3 +113,23 @@ func TestCheckOfOwnAddressFailsIfTheConnectionEndsWithoutAPong(t *testing.T) {
 		t.Errorf("isOwn=%t err=%v, expected an error", isOwn, err)
 	}
 }
+
+func TestRefreshRefusesOnlyAReplacedCaller(t *testing.T) {
+	cluster, server, former, _ := startCaller(t, Options{})
+	refreshLocation := func() {
+		server.RefreshLocation("client")
+		peer := server.getPeer("client")
+		testsupport.WaitUntil(t, testTimeout, "the dial has ended", func() bool {
+			peer.mutex.Lock()
+			defer peer.mutex.Unlock()
+			return !peer.location.isRefreshing
+		})
+	}
+	cluster.routes.Store("client", Route{Address: cluster.getAddress("server")}) // The dial fails on the certificate's name.
+	refreshLocation()
+	expectCalls(t, former, nil)
+
+	cluster.startTransport("client", Options{}) // It never calls the server.
+	refreshLocation()
+	expectCalls(t, former, ErrRefused)
+}

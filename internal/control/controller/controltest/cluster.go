@@ -54,6 +54,7 @@ type Node struct {
 	AdminURL  string
 	FreeBytes *atomic.Int64
 	Transport rpc.Caller
+	Listener  net.Listener // of the transport
 	// RefusesDiskVersion makes the preparation of an upgrade fail.
 	RefusesDiskVersion *atomic.Bool
 	stop               func()
@@ -223,7 +224,7 @@ func (c *Cluster) StartNode(name string) *Node {
 	running.Go(func() { _ = transport.Serve(listener) }) // It ends with Close.
 	running.Go(func() { agent.Run(ctx, transport) })
 	server := httptest.NewServer(agent.NewAdminHandler(func(context.Context, []string) error { return nil }))
-	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, FreeBytes: freeBytes, Transport: transport, stop: func() {
+	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, FreeBytes: freeBytes, Transport: transport, Listener: listener, stop: func() {
 		cancel()
 		server.Close()
 		_ = transport.Close()

@@ -74,6 +74,8 @@ type Heartbeat struct {
 	ReservedGeneration uint64 `json:"reserved_generation,omitempty"`
 	// UploadCount counts the uploads that it has begun as their gateway since its start.
 	UploadCount int64 `json:"upload_count,omitempty"`
+	// WasRefused is true if a peer has refused it since its last heartbeat. The controller then dials its address again.
+	WasRefused bool `json:"was_refused,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.
