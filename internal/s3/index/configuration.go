@@ -104,8 +104,24 @@ func encryptSecrets(request Request, key *journal.Key) Request {
 // GetCollectionDelay returns the time for which a video outlives its last name.
 func (x *Index) GetCollectionDelay() time.Duration { return x.options.CollectionDelay }
 
-// GetBucket returns a bucket from memory, or ErrNoSuchBucket.
+type bucketIDsKey struct{}
+
+// WithBucketIDs gives reads the condition that Authorization.BucketIDs gives changes.
+func WithBucketIDs(ctx context.Context, bucketIDs map[string]int64) context.Context {
+	return context.WithValue(ctx, bucketIDsKey{}, bucketIDs)
+}
+
+// GetBucket returns a bucket from memory, or ErrNoSuchBucket. Every read within a bucket resolves its name here.
 func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
+	bucket, err := x.findCurrentBucket(ctx, name)
+	bucketIDs, _ := ctx.Value(bucketIDsKey{}).(map[string]int64)
+	if expectedID, isPinned := bucketIDs[name]; err == nil && isPinned && bucket.ID != expectedID {
+		return nil, ErrNoSuchBucket
+	}
+	return bucket, err
+}
+
+func (x *Index) findCurrentBucket(ctx context.Context, name string) (*Bucket, error) {
 	last := x.validation.Load()
 	if bucket := last.buckets[name]; bucket != nil && x.options.IsGateway {
 		isInherited := len(last.inheritedKeys) > 0 && last.hasInheritedKey(getSingleKeyRange(kindBucket+name))

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,7 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// indexContext is the context of every call of the index, which sets its own timeouts. The context of a request is
+// indexContext is the parent context of every call of the index, which sets its own timeouts. The context of a request is
 // unsuitable: fasthttp reuses it, never cancels it on a disconnect, and cancels it when a graceful shutdown starts.
 var indexContext = context.Background()
 
@@ -56,26 +55,34 @@ func getAccessKey(ctx context.Context) string {
 // bucketIDsKey stores the index.Authorization.BucketIDs of a request.
 type bucketIDsKey struct{}
 
-func (b *objectBackend) findBucket(name string) (*index.Bucket, error) {
-	bucket, err := b.Index.GetBucket(indexContext, name)
+// getIndexContext returns the context for a request's reads, which then find only the buckets that authorized it.
+func getIndexContext(ctx context.Context) context.Context {
+	bucketIDs, _ := ctx.Value(bucketIDsKey{}).(map[string]int64)
+	return index.WithBucketIDs(indexContext, bucketIDs)
+}
+
+func (b *objectBackend) findBucket(ctx context.Context, name string) (*index.Bucket, error) {
+	bucket, err := b.Index.GetBucket(getIndexContext(ctx), name)
 	return bucket, b.convertError(err)
 }
 
-// findAuthorizingBucket supplies every bucket by which a request is authorized. A change remembers the first ID for each name,
-// so that it cannot take effect in a later bucket with that name.
+// findAuthorizingBucket supplies every bucket by whose policy a request is authorized.
 func (b *objectBackend) findAuthorizingBucket(ctx context.Context, name string) (*index.Bucket, error) {
-	bucket, err := b.findBucket(name)
-	request := getRequest(ctx)
-	if err != nil || request.IsGet() || request.IsHead() {
-		return bucket, err
+	bucket, err := b.findBucket(ctx, name)
+	if err == nil {
+		pinBucket(getRequest(ctx), bucket)
 	}
-	bucketIDs, isPresent := ctx.Value(bucketIDsKey{}).(map[string]int64)
+	return bucket, err
+}
+
+// pinBucket keeps request from reading or changing a later bucket with the same name.
+func pinBucket(request *fasthttp.RequestCtx, bucket *index.Bucket) {
+	bucketIDs, isPresent := request.Value(bucketIDsKey{}).(map[string]int64)
 	if !isPresent {
 		bucketIDs = map[string]int64{}
 		request.SetUserValue(bucketIDsKey{}, bucketIDs)
 	}
-	bucketIDs[bucket.Name] = cmp.Or(bucketIDs[bucket.Name], bucket.ID)
-	return bucket, nil
+	bucketIDs[bucket.Name] = bucket.ID
 }
 
 // submitRequest commits a change, if the buckets and the access key that authorized it still exist.

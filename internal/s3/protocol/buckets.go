@@ -59,7 +59,7 @@ func (b *objectBackend) HeadBucket(ctx context.Context, input *s3.HeadBucketInpu
 	if err := headBucket.validateRequest(ctx); err != nil && getRequest(ctx).IsHead() {
 		return nil, err
 	}
-	_, err := b.findBucket(*input.Bucket)
+	_, err := b.findBucket(ctx, *input.Bucket)
 	return &s3.HeadBucketOutput{}, err
 }
 
@@ -131,8 +131,8 @@ func (b *objectBackend) DeleteBucketCors(ctx context.Context, name string) error
 	return b.PutBucketCors(ctx, name, nil)
 }
 
-func (b *objectBackend) GetBucketCors(_ context.Context, name string) ([]byte, error) {
-	bucket, err := b.findBucket(name)
+func (b *objectBackend) GetBucketCors(ctx context.Context, name string) ([]byte, error) {
+	bucket, err := b.findBucket(ctx, name)
 	if err != nil {
 		return nil, err
 	}

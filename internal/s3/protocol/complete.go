@@ -35,7 +35,7 @@ func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.C
 	request.Object, err = b.assembleObject(ctx, request, input)
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNoSuchUpload)) {
 		// A retry is submitted too, so that it is acknowledged only once every gateway serves the object.
-		request.Object.Summary, err = b.findCompletion(request.UploadName)
+		request.Object.Summary, err = b.findCompletion(ctx, request.UploadName)
 	}
 	if err != nil {
 		return output, "", err
@@ -77,8 +77,8 @@ func parseCompletion(input *s3.CompleteMultipartUploadInput) (request *index.Com
 	return request, err
 }
 
-func (b *objectBackend) findCompletion(name index.UploadName) (index.Summary, error) {
-	upload, err := b.Index.GetUpload(indexContext, name)
+func (b *objectBackend) findCompletion(ctx context.Context, name index.UploadName) (index.Summary, error) {
+	upload, err := b.Index.GetUpload(getIndexContext(ctx), name)
 	if err != nil || upload.Completion == nil {
 		return index.Summary{}, b.convertError(cmp.Or[error](err, index.ErrNoSuchUpload))
 	}
@@ -97,7 +97,7 @@ func (b *objectBackend) assembleObject(
 	if err != nil {
 		return object, err
 	}
-	parts, err := b.findListedParts(request.UploadName, upload, input.MultipartUpload.Parts)
+	parts, err := b.findListedParts(ctx, request.UploadName, upload, input.MultipartUpload.Parts)
 	if err != nil {
 		return object, err
 	}
@@ -125,13 +125,14 @@ func (b *objectBackend) assembleObject(
 
 // findListedParts returns the stored part for each element of the client's list.
 func (b *objectBackend) findListedParts(
+	ctx context.Context,
 	name index.UploadName,
 	upload *index.Upload,
 	listedParts []types.CompletedPart,
 ) (
 	parts []index.Part, err error,
 ) {
-	storedParts, _, err := b.Index.ListParts(indexContext, name, 0, index.MaxPartNumber)
+	storedParts, _, err := b.Index.ListParts(getIndexContext(ctx), name, 0, index.MaxPartNumber)
 	if err != nil {
 		return nil, b.convertError(err)
 	}

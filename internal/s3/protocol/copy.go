@@ -49,7 +49,7 @@ func (b *objectBackend) findCopySource(
 	if err != nil {
 		return copySource{}, err
 	}
-	object, err := b.Index.Lookup(indexContext, bucket, key)
+	object, err := b.Index.Lookup(getIndexContext(ctx), bucket, key)
 	if err != nil {
 		return copySource{}, b.convertError(err)
 	}

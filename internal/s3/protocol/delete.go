@@ -55,7 +55,7 @@ func (b *objectBackend) deleteKeys(ctx context.Context, bucket string, objects [
 	request := &index.DeleteObjects{Bucket: bucket}
 	var submittedIndexes []int
 	for objectIndex, object := range objects {
-		condition, err := b.buildDeleteCondition(bucket, object)
+		condition, err := b.buildDeleteCondition(ctx, bucket, object)
 		keyErrors[objectIndex] = b.convertError(err)
 		if err == nil {
 			request.Objects = append(request.Objects, index.Deletion{Key: *object.Key, Condition: condition})
@@ -76,14 +76,16 @@ func (b *objectBackend) deleteKeys(ctx context.Context, bucket string, objects [
 }
 
 // buildDeleteCondition evaluates a condition on the size or the time itself, and binds the deletion to that version.
-func (b *objectBackend) buildDeleteCondition(bucket string, target types.ObjectIdentifier) (index.Condition, error) {
+func (b *objectBackend) buildDeleteCondition(
+	ctx context.Context, bucket string, target types.ObjectIdentifier,
+) (index.Condition, error) {
 	if err := cmp.Or(validateKey(*target.Key), validateVersionID(aws.ToString(target.VersionId))); err != nil {
 		return index.Condition{}, err
 	}
 	if target.Size == nil && target.LastModifiedTime == nil {
 		return index.Condition{IfETag: strings.Replace(aws.ToString(target.ETag), `"*"`, "*", 1)}, nil
 	}
-	object, err := b.Index.Lookup(indexContext, bucket, *target.Key)
+	object, err := b.Index.Lookup(getIndexContext(ctx), bucket, *target.Key)
 	if err != nil {
 		return index.Condition{}, err
 	}

@@ -44,8 +44,8 @@ func (s selection) formatContentRange() string {
 
 // selectRange looks up the object, and evaluates the preconditions and the range. The selection has the object
 // even if they fail.
-func (b *objectBackend) selectRange(read objectRead) (selected selection, err error) {
-	selected.Object, err = b.Index.Lookup(indexContext, read.bucket, read.key)
+func (b *objectBackend) selectRange(ctx context.Context, read objectRead) (selected selection, err error) {
+	selected.Object, err = b.Index.Lookup(getIndexContext(ctx), read.bucket, read.key)
 	if err != nil {
 		return selection{}, err
 	}
@@ -115,7 +115,7 @@ func (b *objectBackend) openSelection(
 		}
 		previousVersion := selected.Version
 		var err error
-		*selected, err = b.selectRange(read)
+		*selected, err = b.selectRange(request, read)
 		if err != nil || selected.Version == previousVersion {
 			return nil, cmp.Or(err, openErr)
 		}
@@ -142,7 +142,7 @@ func (b *objectBackend) GetObject(ctx context.Context, input *s3.GetObjectInput)
 			IfModSince: input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
 		},
 	}
-	selected, err := b.selectRange(read)
+	selected, err := b.selectRange(ctx, read)
 	var body *extents.Reader
 	if err == nil && !request.IsHead() {
 		body, err = b.openSelection(request, read, &selected)
@@ -233,7 +233,7 @@ func (b *objectBackend) GetObjectAttributes(ctx context.Context, input *s3.GetOb
 	if err := validateReadOptions(input.VersionId, input.SSECustomerAlgorithm); err != nil {
 		return output, err
 	}
-	object, err := b.Index.Lookup(indexContext, *input.Bucket, *input.Key)
+	object, err := b.Index.Lookup(getIndexContext(ctx), *input.Bucket, *input.Key)
 	if err != nil {
 		return output, b.convertError(err)
 	}
@@ -290,6 +290,6 @@ func (b *objectBackend) GetObjectTagging(ctx context.Context, bucket, key, versi
 	if err := getObjectTagging.validateRequest(ctx); err != nil {
 		return nil, err
 	}
-	_, err := b.Index.Lookup(indexContext, bucket, key)
+	_, err := b.Index.Lookup(getIndexContext(ctx), bucket, key)
 	return map[string]string{}, cmp.Or(validateVersionID(versionID), b.convertError(err))
 }

@@ -99,7 +99,7 @@ func (s *Server) sendLifecycle(c fiber.Ctx, bucketName string) error {
 	if err := accessLifecycle.validateRequest(c.RequestCtx()); err != nil {
 		return err
 	}
-	bucket, err := s.backend.findBucket(bucketName)
+	bucket, err := s.backend.findBucket(c.RequestCtx(), bucketName)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ func buildListQuery(prefix, delimiter, after *string, limit *int32) index.ListQu
 // readLimitedPage returns a page with fewer elements if the XML of the requested one could exceed maxResponseBytes.
 // Only keys with many escaped characters can. With encoding-type=url, a byte becomes at most three, which always fits.
 func readLimitedPage[T any](
+	ctx context.Context,
 	list func(context.Context, string, index.ListQuery) (index.Page[T], error), bucketName string, query index.ListQuery,
 ) (index.Page[T], error) {
 	const (
@@ -37,7 +38,7 @@ func readLimitedPage[T any](
 		// maxElementsBytes leaves room for the prefix and the markers.
 		maxElementsBytes = maxResponseBytes - 128<<10
 	)
-	page, err := list(indexContext, bucketName, query)
+	page, err := list(getIndexContext(ctx), bucketName, query)
 	keys := slices.Clone(page.CommonPrefixes)
 	for _, entry := range page.Entries {
 		keys = append(keys, entry.Key)
@@ -52,7 +53,7 @@ func readLimitedPage[T any](
 		return page, nil
 	}
 	query.Limit = maxElementsBytes / (index.MaxKeyBytes*maxEscapeBytes + maxMarkupBytes)
-	return list(indexContext, bucketName, query)
+	return list(getIndexContext(ctx), bucketName, query)
 }
 
 func (b *objectBackend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (
@@ -69,7 +70,7 @@ func (b *objectBackend) listPage(ctx context.Context, form *operation, input *s3
 		return s3response.ListObjectsResult{}, err
 	}
 	query := buildListQuery(input.Prefix, input.Delimiter, input.Marker, input.MaxKeys)
-	page, err := readLimitedPage(b.Index.List, *input.Bucket, query)
+	page, err := readLimitedPage(ctx, b.Index.List, *input.Bucket, query)
 	output := s3response.ListObjectsResult{
 		Name:        input.Bucket,
 		Prefix:      &query.Prefix,

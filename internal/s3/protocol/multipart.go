@@ -61,7 +61,7 @@ func (b *objectBackend) findActiveUpload(ctx context.Context, name index.UploadN
 	if err := cmp.Or(metadataErr, optionsErr); err != nil {
 		return nil, err
 	}
-	upload, err := b.Index.GetUpload(indexContext, name)
+	upload, err := b.Index.GetUpload(getIndexContext(ctx), name)
 	if errors.Is(err, index.ErrNoSuchUpload) || err == nil && upload.Completion != nil {
 		err = s3err.GetNoSuchUploadErr(name.UploadID)
 	}
@@ -175,7 +175,7 @@ func (b *objectBackend) ListParts(
 	if err := cmp.Or(markerErr, err); err != nil {
 		return output, err
 	}
-	parts, isTruncated, err := b.Index.ListParts(indexContext, name, marker, int(*input.MaxParts))
+	parts, isTruncated, err := b.Index.ListParts(getIndexContext(ctx), name, marker, int(*input.MaxParts))
 	output = s3response.ListPartsResult{
 		Bucket: name.Bucket, Key: name.Key, UploadID: name.UploadID,
 		Initiator:         s3response.Initiator{ID: upload.Initiator},
@@ -212,7 +212,7 @@ func (b *objectBackend) ListMultipartUploads(ctx context.Context, input *s3.List
 	}
 	query := buildListQuery(input.Prefix, input.Delimiter, input.KeyMarker, input.MaxUploads)
 	query.AfterUploadID = aws.ToString(input.UploadIdMarker)
-	page, err := readLimitedPage(b.Index.ListUploads, *input.Bucket, query)
+	page, err := readLimitedPage(ctx, b.Index.ListUploads, *input.Bucket, query)
 	output := s3response.ListMultipartUploadsResult{
 		Bucket: *input.Bucket, Prefix: query.Prefix, Delimiter: query.Delimiter, MaxUploads: query.Limit,
 		KeyMarker: query.After, UploadIDMarker: query.AfterUploadID,

@@ -51,6 +51,7 @@ func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 }
 
 func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access.ReadPath) error {
+	pinBucket(c.RequestCtx(), bucket)
 	read := objectRead{
 		bucket:        signedPath.Bucket,
 		key:           signedPath.Key,
@@ -58,7 +59,7 @@ func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access
 		byteRange:     c.Get("Range"),
 		ifRange:       c.Get("If-Range"),
 	}
-	selected, err := s.backend.selectRange(read)
+	selected, err := s.backend.selectRange(c.RequestCtx(), read)
 	var body *extents.Reader
 	if err == nil && c.Method() == http.MethodGet {
 		if location := s.backend.findRedirect(bucket, read, selected.Object, signedPath.ExpiresAt); location != "" {
