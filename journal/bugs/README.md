@@ -235,6 +235,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A moved process kept answering at its former address](membership/moved-process-kept-connections.md)
 - [A changed move made healthy holders withhold their fragments](membership/moving-slots-stopped-serving.md)
 - [One dead machine blocked new groups in a cluster of replaced nodes](membership/new-groups-after-replacements.md)
+- [A node's dial of its own address decided its fence](membership/own-dial-decided-the-fence.md)
 - [A rebuilt region gave a cell too little capacity](membership/rebuilt-region-undersized-cell.md)
 - [Moving a region failed with cells of unequal size](membership/region-move-starved-small-cell.md)
 - [A removal among old copies lost newer videos](membership/removal-among-old-copies.md)
@@ -380,19 +381,23 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [One hung node delayed one upload by 33 to 45 s](s3/hung-node-delayed-upload-repeatedly.md)
 - [Invalid writes got `200`, and replaced data or lost their options](s3/invalid-writes-succeeded.md)
 - [A batch delete took effect and answered `500`](s3/large-response-got-500.md)
+- [Whole uploads were refused](s3/length-of-a-body-was-misjudged.md)
 - [The manual's upload lost parts, and its migration lost objects](s3/manual-truncated-uploads-and-skipped-keys.md)
 - [`?versionId=null` read past a `Deny`, and was refused to a key with every grant](s3/null-version-escaped-policy.md)
 - [A playlist with `Cache-Control: public` could be cached for an hour](s3/playlist-cached-for-an-hour.md)
 - [`aws:SourceIp` and `aws:SecureTransport` described the proxy](s3/policy-described-the-proxy.md)
 - [`?prefix=` changed the authorization of a read, and an empty prefix escaped a `Deny`](s3/policy-keys-in-wrong-requests.md)
 - [A `Deny` was accepted and never applied, and valid policies were refused](s3/policy-validation-differed-from-evaluation.md)
+- [A read could return a new bucket's data under the policy of a deleted one](s3/read-entered-recreated-bucket.md)
 - [A cached redirect led to `410`, and a redirected ETag failed `If-Match`](s3/redirect-outlived-its-target.md)
 - [Expiry deleted 1,000 objects after their rule's removal was acknowledged](s3/removed-rule-still-expired.md)
 - [A second `Cache-Control` line was dropped, so a private object became public to caches](s3/repeated-header-was-dropped.md)
 - [Responses named the wrong part, never ended, or lacked an element](s3/responses-misled-clients.md)
+- [A revocation ended every other key's access to a bucket](s3/revocation-invalidated-large-policy.md)
 - [A steady download at 24 kB/s was reset after 32 s](s3/slow-download-was-reset.md)
 - [With one machine down, 1,024 slow uploads blocked every S3 write](s3/slow-uploads-starved-journal.md)
 - [A truncated body in signed chunks, and undecoded framing, were stored with `200`](s3/truncated-or-framed-body-was-stored.md)
+- [An upgrade silently admitted requests that a stored Deny had refused](s3/upgrade-opened-a-deny.md)
 - [A revoked key's upload replaced an object of a bucket that was created again](s3/upload-entered-recreated-bucket.md)
 - [A malformed lifecycle filter expired the whole bucket](s3/xml-content-was-ignored.md)
 
