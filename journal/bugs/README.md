@@ -416,6 +416,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)
 - [Maintenance followed the pool to a former primary](s3-index/maintenance-on-former-primary.md)
 - [A rebuild ended a pause of collection, and forgot pending collections](s3-index/rebuild-forgot-collection-state.md)
+- [After a rebuild in a cluster that refused writes, an acknowledged key stayed unreadable](s3-index/rebuild-hid-acknowledged-key.md)
 - [A failover, a second rebuild or a lost page left a rebuild's tables incomplete](s3-index/rebuild-in-many-transactions.md)
 - [A rebuild relied on journal videos whose uploads had failed](s3-index/rebuild-trusted-failed-uploads.md)
 - [A rebuilt database lacked acknowledged writes, and was accepted](s3-index/rebuilt-database-not-fenced.md)

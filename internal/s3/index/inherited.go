@@ -43,6 +43,9 @@ func (x *Index) readInheritedKeys(ctx context.Context, previous, current head) (
 
 // inheritLastBatch marks the last batch of a rebuild as inherited, unless an upload of its segment has succeeded.
 // A later batch shows that, and so does the deletion of the marker that it retires, unless a takeover has followed.
+//
+// While that marker exists, no database has applied the batch, so the rebuild omits it instead. Its keys then stay
+// readable in a cluster that refuses writes. The marker of an import says nothing about its source.
 func (p *rebuildPlan) inheritLastBatch(ctx context.Context) error {
 	last := p.state.Applied
 	hasChild := slices.ContainsFunc(p.inventory.videos, func(video journal.Video) bool { return video.ParentID == last.BatchID })
@@ -55,6 +58,11 @@ func (p *rebuildPlan) inheritLastBatch(ctx context.Context) error {
 		return err // Journal version 2 names no marker.
 	}
 	_, isRetained := p.markers[parent.State.NextMarkerID]
+	if isRetained && p.options.Until.IsZero() && !slices.Contains(p.unreadableIDs, parent.State.NextMarkerID) {
+		p.replay.Segments = p.replay.Segments[:len(p.replay.Segments)-1]
+		p.state = p.buildState(journal.Branch{Header: p.replay.Segments[len(p.replay.Segments)-1].Header, Lineage: parent.State.Lineage})
+		return nil
+	}
 	if isRetained || !p.isComplete(journal.Branch{Header: journal.Header{BatchID: last.BatchID}}) {
 		p.state.InheritedSequence = last.Sequence
 	}

@@ -290,12 +290,12 @@ func TestRebuiltDatabaseHidesABatchThatMayNotBeDurable(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("acknowledged", "text")
-		openWithoutWriter := func() *fixture {
+		openWithoutWriter := func(rebuildOptions RebuildOptions) *fixture {
 			store := &deletionRefusingStore{Store: f.videos}
 			store.isRefusing.Store(true)
-			return f.openProcess(f.rebuildWith(store, RebuildOptions{}, nil))
+			return f.openProcess(f.rebuildWith(store, rebuildOptions, nil))
 		}
-		openWithoutWriter().requireText("acknowledged", "text")
+		openWithoutWriter(RebuildOptions{}).requireText("acknowledged", "text")
 
 		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
 			_, _ = upload()
@@ -303,7 +303,8 @@ func TestRebuiltDatabaseHidesABatchThatMayNotBeDurable(t *testing.T) {
 		})
 		f.submitRequest(f.buildPut("failed", "text"), ErrUnavailable)
 		requireSuccess(t, f.Close())
-		rebuilt := openWithoutWriter()
+		openWithoutWriter(RebuildOptions{}).requireText("failed", "")
+		rebuilt := openWithoutWriter(RebuildOptions{Until: time.Now()})
 		rebuilt.requireText("acknowledged", "text")
 		_, err := rebuilt.Lookup(t.Context(), testBucket, "failed")
 		requireError(t, err, errInheritedBatch)
@@ -335,5 +336,24 @@ func TestMarkersAreReplacedDespiteALostSegment(t *testing.T) {
 		f.putObject("other", "text")
 		requireSuccess(t, f.WriteCheckpoint(t.Context()))
 		f.requireEqualRebuild()
+	})
+}
+
+func TestRebuildWithoutWritesServesAKeyOfAFailedBatch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "acknowledged")
+		requireSuccess(t, f.Close())
+		store := &deletionRefusingStore{Store: f.videos}
+		store.isRefusing.Store(true)
+		f = f.openProcess(buildOptions(f.options.Database, store))
+		f.submitRequest(f.buildPut("key", "failed"), ErrUnavailable)
+		requireSuccess(t, f.Close())
+		rebuilt := f.openProcess(f.rebuildWith(store, RebuildOptions{}, nil))
+		rebuilt.requireText("key", "acknowledged")
+		store.isRefusing.Store(false)
+		rebuilt.awaitJournaledTerm()
+		rebuilt.requireText("key", "acknowledged")
+		rebuilt.requireEqualRebuild()
 	})
 }
