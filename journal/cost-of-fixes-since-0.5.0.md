@@ -19,4 +19,15 @@ The median latency of a PUT with 4,096 connections rose from 0.58 to 0.98 s. Tha
 
 ## The standard mix
 
-At 112,000 reads a second, that host overloaded both releases: 23 to 34% of the hot reads failed with 0.5.0, and 20 to 31% with the fixes. Those runs show nothing.
+`WARM_UP=30s DURATION=20s bench/mix.sh bin/coralreel small 40000`, with a node killed. These runs are too short for a steady state.
+
+| | 0.5.0 | Fixed |
+| --- | --- | --- |
+| Failed requests | 0 | 0 |
+| CPU time per read | 73.3, 74.9 and 91.8 µs | 72.3, 73.0 and 76.4 µs |
+| Hot p99 | 6.7, 6.7 and 9.0 ms | 6.6, 6.7 and 6.8 ms |
+| Upload p99 | 193 to 205 ms | 195 ms |
+
+The host withheld time from the slowest run of 0.5.0. Otherwise the two do not differ.
+
+The peak was not compared. At 112,000 reads a second, a busy host overloaded both: 23 to 34% of the hot reads failed with 0.5.0, and 20 to 31% with the fixes.

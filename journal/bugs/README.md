@@ -141,6 +141,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A corrupt record header discarded a node's pins](tiering/corrupt-header-discards-pins.md)
 - [A delayed pin outlived a later demotion](tiering/delayed-pin-outlives-demotion.md)
 - [A delayed `promote` overrode a later request](tiering/delayed-promotion-overrode-later-request.md)
+- [Open: `demote` keeps failing while one holder has no space for a commit marker](tiering/demote-fails-beside-full-node.md)
 - [`demote` left a replica on a holder that had recovered](tiering/demote-skipped-recovered-holder.md)
 - [An interrupted `demote` ended the pins of a later `promote`](tiering/demotion-ended-later-pin.md)
 - [A pause of 0.3 s made a demotion send a fragment across regions](tiering/demotion-omitted-paused-holder.md)
@@ -154,9 +155,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The replica of a late target outlived a demotion](tiering/late-replica-outlived-demotion.md)
 - [Pins and heat were lost, and `demote` could leave a pin](tiering/lost-pins-and-heat.md)
 - [A holder that missed a `demote` kept its new replica](tiering/missed-forced-demotion.md)
+- [Open: during an upgrade, an acknowledged `promote` can lose a pinned replica beside a full machine](tiering/mixed-promote-loses-pinned-replica.md)
 - [One version orders `promote` and `demote`](tiering/pin-versions.md)
 - [A holder released a pinned replica after a failed handoff](tiering/pinned-replica-released-after-failed-handoff.md)
 - [`promote` failed with one faulty disk, or when a slot moved](tiering/promote-failed-after-one-refusal.md)
+- [Open: a `promote` whose write meets a newly stalled disk takes a minute](tiering/promote-waits-for-stalled-write.md)
 - [A promotion of many videos reported healthy nodes as unreachable](tiering/promotion-of-many-videos.md)
 - [Releases came later than the idle timeout](tiering/release-after-idle-timeout.md)
 - [`demote` waited for a stalled disk, and failed after its releases](tiering/release-on-stalled-disk.md)
@@ -191,6 +194,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A shortage failed volumes until a restart](storage/shortage-failed-volumes.md)
 - [A frozen or slow volume blocked its node's start](storage/slow-volume-blocked-start.md)
 - [Stalled disks could exceed the thread limit](storage/stalled-disks-exceed-thread-limit.md)
+- [Open: a node that starts during the restore of a segment keeps deleted bytes in it](storage/start-during-restore.md)
 - [A start read the index once per replica](storage/start-read-index-per-replica.md)
 - [Crashes and full disks discarded a node's state](storage/state-copies-apart.md)
 - [A stopped index used a whole core](storage/stopped-index-used-a-core.md)
@@ -283,6 +287,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A reassigned move hid a stopped node with a last replica](status/move-forgot-stopped-receiver.md)
 - [The end of a move hid an unmounted disk with a last replica](status/move-forgot-unmounted-disk.md)
 - [A moving slot's duplicates hid missing fragments](status/moving-slot-duplicates.md)
+- [A node of the old release said that every member ran the new one](status/old-node-reported-upgrade-complete.md)
 - [The status advised replacing a disk that was still opening](status/opening-disk-reported-as-failed.md)
 - [A node that pauses during a status delays it by more than 3 s](status/pause-during-status.md)
 - [Stopping a listed machine ended uploads or demotions](status/safe-to-stop-ignored-writes.md)
@@ -294,6 +299,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The status omitted the controllers' disks](status/status-omitted-controller-disks.md)
 - [The status omitted the videos of a stopped last holder](status/status-omitted-videos-of-stopped-holder.md)
 - [The status waited twice for a paused node](status/status-waits-twice.md)
+- [Open: `status` calls every machine safe to stop beside a full one](status/stop-set-beside-full-node.md)
 - [Traffic hid a missing replica](status/traffic-hides-missing-replica.md)
 - [Fragments of uncommitted stripes hid missing ones](status/uncommitted-fragments.md)
 - [A promotion in an isolated region blamed stalled disks](status/unreachable-node-reported-as-stalled.md)

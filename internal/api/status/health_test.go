@@ -205,6 +205,11 @@ func TestDiagnose(t *testing.T) {
 			cluster.upgradeMembers()
 			cluster.Nodes[4].NewestFormatVersion = 0
 		}, VerdictHealthy, "upgrade_in_progress", "No video is degraded", ""},
+		{"a node of a later release than the reporter's", func(cluster *Cluster) {
+			cluster.upgradeMembers()
+			cluster.FormatVersion = clustermap.NewestFormatVersion
+			cluster.Nodes[4].NewestFormatVersion++
+		}, VerdictHealthy, "upgrade_in_progress", "No video is degraded", ""},
 		{"one old controller", func(cluster *Cluster) {
 			cluster.upgradeMembers()
 			cluster.ControlPlane.Controllers[1].NewestFormatVersion = 0

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
@@ -65,4 +67,27 @@ func TestCutLinkLeavesNoStopSet(t *testing.T) {
 			t.Errorf("state=%s setCount=%d expectedSetCount=%d reason=%q", state, len(cluster.StopSets), expectedSetCount, reason)
 		}
 	}
+}
+
+// With nine machines, no stripe is durable without two in different regions.
+func TestNoMachineIsSafeToStopBesideAFullOne(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 3)
+	reports := nodeReports{}
+	for node := range clusterMap.Nodes {
+		reports[clustermap.NodeIndex(node)] = nodeReport{Report: Report{Disks: []Disk{{}}, CapacityLimitBytes: 1 << 40, MaxReplicaBytes: 1 << 39}}
+	}
+	countCritical := func() int {
+		return len(findWriteCriticalMachines(clusterMap, reports, make([]groupHealth, len(clusterMap.Groups))))
+	}
+	if criticalCount := countCritical(); criticalCount != 0 {
+		t.Fatalf("criticalCount=%d with space on every node", criticalCount)
+	}
+	full := reports[0]
+	full.MaxReplicaBytes = 0
+	reports[0] = full
+	var violation error
+	if countCritical() == 0 {
+		violation = errors.New("no machine is critical for writes beside a full one")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

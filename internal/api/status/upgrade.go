@@ -15,14 +15,19 @@ func (cluster *Cluster) isUpgrading() bool {
 	return cluster.selectNodeNames(func(node *Node) bool { return node.NewestFormatVersion > cluster.FormatVersion }) != nil
 }
 
-// listUnconfirmedMembers returns the nodes and controllers that are silent, or run a release older than this one.
+// listUnconfirmedMembers returns the nodes and controllers that are silent, or run an older release than this
+// process or any node.
 func (cluster *Cluster) listUnconfirmedMembers() (names []string) {
+	newestVersion := clustermap.NewestFormatVersion
+	for index := range cluster.Nodes {
+		newestVersion = max(newestVersion, cluster.Nodes[index].NewestFormatVersion)
+	}
 	for _, controller := range cluster.ControlPlane.Controllers {
-		if controller.NewestFormatVersion < clustermap.NewestFormatVersion {
+		if controller.NewestFormatVersion < newestVersion {
 			names = append(names, controller.Name)
 		}
 	}
-	isUnconfirmed := func(node *Node) bool { return node.NewestFormatVersion < clustermap.NewestFormatVersion }
+	isUnconfirmed := func(node *Node) bool { return node.NewestFormatVersion < newestVersion }
 	return append(names, cluster.selectNodeNames(isUnconfirmed)...)
 }
 

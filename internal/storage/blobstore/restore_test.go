@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestVolumeThatIsRestoredUnderRunningStoreIsIndexedCompletely(t *testing.T) {
@@ -76,4 +77,42 @@ func TestVolumeThatIsRestoredUnderRunningStoreIsIndexedCompletely(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestSegmentThatIsRestoredAcrossTheStartIsErased(t *testing.T) {
+	harness := newRestorableHarness(t)
+	replicas := storetest.NewRecords(0, 4, blobstore.KindReplica, 5000)
+	storetest.PutRecords(t, harness, replicas...)
+	harness.expectSuccess(harness.Close())
+	backup := harness.backUpFiles(t)
+	directory := harness.options.FastDirectories[0]
+	maps.DeleteFunc(backup, func(path string, _ []byte) bool { return !strings.HasPrefix(path, directory) })
+	partial, segments := maps.Clone(backup), map[string][]byte{}
+	for path, content := range backup {
+		if filepath.Ext(path) == ".segment" {
+			partial[path], segments[path] = content[:min(len(content), 7000)], content
+		}
+	}
+	harness.expectSuccess(os.RemoveAll(directory))
+	harness.restoreFiles(partial)
+
+	synctest.Test(t, func(t *testing.T) {
+		harness.t = t
+		harness.openStore()
+		defer time.Sleep(time.Minute)
+		defer func() { harness.expectSuccess(harness.Close()) }()
+		go harness.RunProbes()
+		time.Sleep(time.Second)
+		for path, content := range segments {
+			harness.expectSuccess(os.WriteFile(path, content, 0o600))
+		}
+		deleted := replicas[3]
+		storetest.PutRecords(t, harness, blobstore.Record{Key: blobstore.Key{ID: deleted.ID, Kind: blobstore.KindTombstone}})
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if harness.hasPayloadBytes(deleted) {
+			violation = errors.New("a segment has the bytes of the deleted video")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
