@@ -102,7 +102,9 @@ func TestSegmentThatIsRestoredAcrossTheStartIsErased(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		defer func() { harness.expectSuccess(harness.Close()) }()
 		go harness.RunProbes()
-		time.Sleep(time.Second)
+		// The store's periodic tasks run at whole seconds, and none may read a segment while it is being written.
+		time.Sleep(1537 * time.Millisecond)
+		synctest.Wait()
 		for path, content := range segments {
 			harness.expectSuccess(os.WriteFile(path, content, 0o600))
 		}
