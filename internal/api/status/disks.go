@@ -54,6 +54,10 @@ func (disk Disk) isNearlyFull() bool {
 	return tierSpace{disk.LimitBytes, disk.AvailableBytes}.isNearlyFull()
 }
 
+func (disk Disk) isFull() bool {
+	return disk.isNearlyFull() && disk.AvailableBytes <= typicalVideoBytes
+}
+
 func (report *Report) hasStalledDisk() bool {
 	return slices.ContainsFunc(report.Disks, func(disk Disk) bool { return disk.IsStalled })
 }
@@ -115,7 +119,7 @@ func (disk Disk) computeState(isSlow bool) DiskState {
 		return DiskSlow
 	case !disk.isNearlyFull():
 		return DiskHealthy
-	case disk.AvailableBytes <= typicalVideoBytes:
+	case disk.isFull():
 		return DiskFull
 	}
 	return DiskNearlyFull

@@ -11,6 +11,8 @@ const (
 	nearlyFullFraction = 0.9
 	// typicalVideoBytes is the mean size of a video. A disk that refuses uploads still has a smaller remainder.
 	typicalVideoBytes = 8 << 20
+	// capacityClass is the Disk.Class of the volumes that store fragments.
+	capacityClass = "capacity"
 )
 
 // tierSpace is the space of one tier of a Report.
@@ -41,6 +43,13 @@ func (report *Report) isFull() bool {
 	return float64(report.MaxReplicaBytes) <= min(typicalVideoBytes, (1-nearlyFullFraction)*float64(limitBytes))
 }
 
+func (report *Report) admitsReplica() bool { return report.hasWorkingDisk() && !report.isFull() }
+
+// admitsFragment reports whether a capacity disk works and has space. Fragments do not overflow to a fast disk.
+func (report *Report) admitsFragment() bool {
+	return slices.ContainsFunc(report.Disks, func(disk Disk) bool { return disk.Class == capacityClass && disk.isWorking() && !disk.isFull() })
+}
+
 // countUploadGroups returns the number of groups that take uploads, and of those in which the reachable
 // candidates that have a working disk with space would not make an upload durable.
 func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports, healths []groupHealth) (groupCount, unwritableCount int) {
@@ -50,7 +59,7 @@ func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports, healths 
 		}
 		var writable clustermap.SlotSet
 		for slot := range clusterMap.GetCandidateSlots(uint32(index)).All() {
-			if report, isReachable := reports[group.Slots[slot].Node]; isReachable && report.hasWorkingDisk() && !report.isFull() {
+			if report, isReachable := reports[group.Slots[slot].Node]; isReachable && report.admitsReplica() {
 				writable = writable.With(slot)
 			}
 		}

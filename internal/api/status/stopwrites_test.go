@@ -1,7 +1,6 @@
 package status
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
@@ -69,25 +67,57 @@ func TestCutLinkLeavesNoStopSet(t *testing.T) {
 	}
 }
 
-// With nine machines, no stripe is durable without two in different regions.
+// buildSpaceReport returns the report of a node with a fast and a capacity disk of 1 TiB each.
+func buildSpaceReport(fastBytes, capacityBytes, maxReplicaBytes int64) nodeReport {
+	const limitBytes = 1 << 40
+	return nodeReport{Report: Report{
+		FastLimitBytes: limitBytes, FastAvailableBytes: fastBytes, CapacityLimitBytes: limitBytes, CapacityAvailableBytes: capacityBytes,
+		MaxReplicaBytes: maxReplicaBytes,
+		Disks: []Disk{
+			{Class: "fast", LimitBytes: limitBytes, AvailableBytes: fastBytes},
+			{Class: "capacity", LimitBytes: limitBytes, AvailableBytes: capacityBytes},
+		},
+	}}
+}
+
+// With nine machines, no stripe is durable without two of them, and no upload without a region and one more.
 func TestNoMachineIsSafeToStopBesideAFullOne(t *testing.T) {
+	const freeBytes = 1 << 39
+	healthy, full := buildSpaceReport(freeBytes, freeBytes, freeBytes), buildSpaceReport(0, 0, 0)
+	withoutReplicaSpace, withoutFragmentSpace := buildSpaceReport(0, freeBytes, 0), buildSpaceReport(freeBytes, 0, freeBytes)
+	withFailedCapacityDisk := buildSpaceReport(freeBytes, freeBytes, freeBytes)
+	withFailedCapacityDisk.Disks[1] = Disk{Class: "capacity", Failure: "input/output error"}
 	clusterMap := placementtest.CreateMap(t, 3, 3)
-	reports := nodeReports{}
-	for node := range clusterMap.Nodes {
-		reports[clustermap.NodeIndex(node)] = nodeReport{Report: Report{Disks: []Disk{{}}, CapacityLimitBytes: 1 << 40, MaxReplicaBytes: 1 << 39}}
+	isFirstNode := func(node int) bool { return node == 0 }
+	isInFirstRegion := func(node int) bool { return clusterMap.Nodes[node].Region == 0 }
+	isAnyNode := func(int) bool { return true }
+	for name, testCase := range map[string]struct {
+		report                nodeReport
+		isAffected            func(node int) bool
+		expectedCriticalCount int
+	}{
+		"space on every node":               {healthy, isAnyNode, 0},
+		"full machine":                      {full, isFirstNode, 8},
+		"full capacity disk":                {withoutFragmentSpace, isFirstNode, 8},
+		"failed capacity disk":              {withFailedCapacityDisk, isFirstNode, 8},
+		"machine that takes only fragments": {withoutReplicaSpace, isFirstNode, 0},
+		"region that takes only fragments":  {withoutReplicaSpace, isInFirstRegion, 6},
+		"full region":                       {full, isInFirstRegion, 6},
+		"cluster that takes only fragments": {withoutReplicaSpace, isAnyNode, 0},
+		"full cluster":                      {full, isAnyNode, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reports := nodeReports{}
+			for node := range clusterMap.Nodes {
+				reports[clustermap.NodeIndex(node)] = healthy
+				if testCase.isAffected(node) {
+					reports[clustermap.NodeIndex(node)] = testCase.report
+				}
+			}
+			isCritical := findWriteCriticalMachines(clusterMap, reports, make([]groupHealth, len(clusterMap.Groups)))
+			if len(isCritical) != testCase.expectedCriticalCount || isCritical[clusterMap.Nodes[0].Machine] {
+				t.Errorf("isCritical=%v, expected %d machines, and not that of node 0", isCritical, testCase.expectedCriticalCount)
+			}
+		})
 	}
-	countCritical := func() int {
-		return len(findWriteCriticalMachines(clusterMap, reports, make([]groupHealth, len(clusterMap.Groups))))
-	}
-	if criticalCount := countCritical(); criticalCount != 0 {
-		t.Fatalf("criticalCount=%d with space on every node", criticalCount)
-	}
-	full := reports[0]
-	full.MaxReplicaBytes = 0
-	reports[0] = full
-	var violation error
-	if countCritical() == 0 {
-		violation = errors.New("no machine is critical for writes beside a full one")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -9,7 +9,7 @@ In a cell with only hot videos and one dead machine, a second set was listed, an
 on the holders that answer and have a working disk. That stripe's commit markers are on the candidates, so it covers uploads too.
 Both rules set `safe_to_stop`, from which `status --node` and the stop sets follow.
 
-Full disks are left out on purpose: a full cluster could otherwise never be upgraded.
+Full disks were left out, so that a full cluster can be upgraded. [A later fix](stop-set-beside-full-node.md) covers them.
 
 **Cost.** A rolling restart waits for the repair of a cut link, and beside a dead machine until its slots have moved, even in an empty cluster.
 
