@@ -25,3 +25,20 @@ func (c *Client) ConfirmNotDeleted(ctx context.Context, id string) error {
 	}
 	return nil
 }
+
+// DeriveIDs returns IDs that have no video, and that are the same in every call for id. Delete and ConfirmNotDeleted
+// accept them. It needs the same token as ConfirmNotDeleted. A node of release 0.5.0 answers with ErrNotFound.
+func (c *Client) DeriveIDs(ctx context.Context, id string) ([]string, error) {
+	parsedID, err := parseID(id)
+	if err != nil {
+		return nil, err
+	}
+	derivation := request{method: http.MethodPost, path: getVideoPath(parsedID) + "/derived-ids", header: c.newAuthorizedHeader()}
+	var derived struct {
+		IDs []string `json:"ids"`
+	}
+	if err := c.executeRequest(ctx, c.endpoints, derivation, func(a *attempt) error { return a.decodeJSON(&derived) }); err != nil {
+		return nil, fmt.Errorf("derive IDs from video %s: %w", parsedID.GetLabel(), err)
+	}
+	return derived.IDs, nil
+}

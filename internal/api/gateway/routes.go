@@ -51,6 +51,8 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{[]string{http.MethodPost}, kindOther, server.auditVideoChange("demote", server.handleDemotion)}, true
 	case isVideoPath && "/"+subpath == confirmationSuffix && server.options.ConfirmNotDeleted != nil:
 		return route{[]string{http.MethodPost}, kindOther, server.handleConfirmation}, true
+	case isVideoPath && "/"+subpath == derivedIDsSuffix:
+		return route{[]string{http.MethodPost}, kindOther, server.handleDerivedIDs}, true
 	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.auditVideoChange("delete", server.handleDelete)}, true
 	case path == readURLsPath:

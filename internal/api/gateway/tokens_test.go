@@ -38,6 +38,7 @@ func TestScopedTokens(t *testing.T) {
 			path := sendAs(allowedKinds.upload, allowedKinds.upload, http.MethodPost, videosPath, kind).Header.Get("Location")
 			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+demotionSuffix, "")
 			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+confirmationSuffix, "")
+			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+derivedIDsSuffix, "")
 			sendAs(kind, allowedKinds.deletion, http.MethodDelete, path+"?force_s3=true", "")
 		}
 	}

@@ -79,7 +79,7 @@ type headState struct {
 	MarkerIDs []string
 	// OwnerMarkerIDs are the first markers that a takeover deletes. Schema 1 used its spare markers for that.
 	OwnerMarkerIDs []string `msg:"SpareMarkerIDs"`
-	// TiebreakerIDs has one set, or after a rebuild all that the store had.
+	// TiebreakerIDs has one set, after a rebuild all that the store had, and after a migration one for each marker.
 	TiebreakerIDs [][]string
 	// OwnerID is the sqldb.ServerID of the last takeover, or noOwnerID until the next one has finished.
 	OwnerID int64

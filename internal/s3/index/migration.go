@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -19,26 +18,34 @@ func (s *storage) migrateSchema(ctx context.Context) error {
 	if err != nil || version == schemaVersion {
 		return err
 	}
-	err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) error { return migrateFromSchema1(ctx, q, s.key) })
+	err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) error { return s.migrateFromSchema1(ctx, q) })
 	if err != nil {
 		return fmt.Errorf("migrate the database: version=%d nextVersion=%d: %w", version, schemaVersion, err)
 	}
 	return nil
 }
 
-func migrateFromSchema1(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
+func (s *storage) migrateFromSchema1(ctx context.Context, q sqldb.Querier) error {
 	// The statements of a running gateway lock s3_head before any other table. SQLite has locked the whole file.
 	if q.GetEngine() == sqldb.PostgreSQL {
 		if _, err := q.Execute(ctx, "LOCK TABLE s3_schema, s3_head"); err != nil {
 			return err
 		}
 	}
-	if version, err := readSchemaVersion(ctx, q, key); err != nil || version != 1 {
+	if version, err := readSchemaVersion(ctx, q, s.key); err != nil || version != 1 {
 		return err // Another process may have migrated the tables.
 	}
-	var state, pending []byte
+	var encodedState, pending []byte
 	const selectState = "SELECT (SELECT state FROM s3_head), (SELECT batch FROM s3_pending)"
-	if _, err := sqldb.QueryRow(ctx, q, selectState, nil, &state, &pending); err != nil {
+	if _, err := sqldb.QueryRow(ctx, q, selectState, nil, &encodedState, &pending); err != nil {
+		return err
+	}
+	var state headState
+	err := decodeValue(encodedState, &state)
+	if err == nil {
+		state.TiebreakerIDs, err = s.deriveTiebreakers(ctx, state.listMarkerIDs())
+	}
+	if err != nil {
 		return err
 	}
 	statements := []string{
@@ -65,10 +72,10 @@ func migrateFromSchema1(ctx context.Context, q sqldb.Querier, key *journal.Key) 
 		}
 	}
 	// This fences the writer of the former release.
-	if _, err := q.Execute(ctx, "UPDATE s3_head SET writer_id = 0, state = ?", addChecksum(state)); err != nil {
+	if _, err := q.Execute(ctx, "UPDATE s3_head SET writer_id = 0, state = ?", encodeStoredValue(&state)); err != nil {
 		return err
 	}
-	return insertSchemaVersion(ctx, q, key)
+	return insertSchemaVersion(ctx, q, s.key)
 }
 
 // copyFormerRows moves the rows of s3_former_rows to s3_rows, and drops it.

@@ -135,7 +135,7 @@ func (d failingDatabase) RunTransaction(ctx context.Context, body func(sqldb.Que
 func testInterruptedMigration(t testing.TB, s *schema1Index) {
 	statementCount := 0
 	for ; ; statementCount++ {
-		err := (&storage{database: failingDatabase{s.database, statementCount}, key: s.key}).migrateSchema(t.Context())
+		err := (&storage{database: failingDatabase{s.database, statementCount}, store: s.store, key: s.key}).migrateSchema(t.Context())
 		if !errors.Is(err, errInjected) {
 			requireSuccess(t, err)
 			break

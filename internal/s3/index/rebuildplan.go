@@ -36,7 +36,9 @@ type rebuildPlan struct {
 
 func (s *storage) planRebuild(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
 	p := &rebuildPlan{storage: s, options: options}
-	steps := []func(context.Context) error{p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch}
+	steps := []func(context.Context) error{
+		p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch, p.deriveVersion2Tiebreakers,
+	}
 	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
 			return nil, err
@@ -251,10 +253,11 @@ func (p *rebuildPlan) buildState(last journal.Branch) headState {
 	}
 	tiebreakerIDs := map[int64][]string{}
 	for _, markerID := range slices.Sorted(maps.Keys(p.markers)) {
-		switch header := p.markers[markerID]; header.Kind {
-		case journal.KindTiebreaker:
+		switch header := p.markers[markerID]; {
+		case header.Kind == journal.KindTiebreaker:
 			tiebreakerIDs[header.Epoch] = append(tiebreakerIDs[header.Epoch], markerID)
-		case journal.KindOwnerMarker:
+		// A batch of release 0.5.0 deletes the oldest of three markers, and then confirms the other two.
+		case header.Kind == journal.KindOwnerMarker || p.hasVersion2End() && header.Sequence > p.ends.branches[0].Sequence-markerCount:
 			state.OwnerMarkerIDs = append(state.OwnerMarkerIDs, markerID)
 		default:
 			state.MarkerIDs = append(state.MarkerIDs, markerID)

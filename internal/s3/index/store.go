@@ -35,6 +35,8 @@ type Store interface {
 	// ConfirmNotDeleted fails for every video whose Delete returned before the call.
 	ConfirmNotDeleted(ctx context.Context, videoID string) error
 	Delete(ctx context.Context, videoID string) error
+	// DeriveIDs returns IDs without a video, which depend only on videoID, for Delete and ConfirmNotDeleted.
+	DeriveIDs(ctx context.Context, videoID string) ([]string, error)
 	List(ctx context.Context) iter.Seq2[client.Video, error]
 }
 

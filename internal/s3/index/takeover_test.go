@@ -10,7 +10,6 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // laggingStore never learns of a deletion, except from a quorum.
@@ -235,13 +234,12 @@ func TestTakeoverFencesInterruptedTakeover(t *testing.T) {
 	})
 }
 
-// countSimultaneousTakeovers returns how many of two copies of the database succeed. Both confirm every marker
+// countSimultaneousTakeovers returns how many of the copies of two databases succeed. Both confirm every marker
 // before either deletes one, and then proceed in step.
-func (f *fixture) countSimultaneousTakeovers(database sqldb.Database) int32 {
-	backup := dumpTables(f.t, database)
+func (f *fixture) countSimultaneousTakeovers(first, second sqldb.Database) int32 {
 	var takeovers sync.WaitGroup
 	var successCount atomic.Int32
-	for range 2 {
+	for _, backup := range []tableDump{dumpTables(f.t, first), dumpTables(f.t, second)} {
 		promoted := f.promoteCopy(backup)
 		promoted.store = lockstepStore{deletionHookStore{promoted.store, func() { time.Sleep(time.Second) }}}
 		w := newWriter(promoted.Index)
@@ -264,28 +262,10 @@ func TestSimultaneousTakeoversDoNotBothSucceed(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("key", "text")
 		requireSuccess(t, f.Close())
-		if f.countSimultaneousTakeovers(f.openDatabase()) > 1 {
+		if f.countSimultaneousTakeovers(f.openDatabase(), f.openDatabase()) > 1 {
 			t.Fatal("both takeovers have succeeded")
 		}
 		f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil)).putObject("key", "new")
-	})
-}
-
-// An index of release 0.5.0 has no tiebreakers until its first takeover has ended.
-func TestFirstTakeoversAfterTheUpgradeDoNotBothSucceed(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		f := newFixture(t, createSQLitePath)
-		requireSuccess(t, f.Close())
-		database := f.openDatabase()
-		migrated, err := readHead(t.Context(), database)
-		requireSuccess(t, err)
-		migrated.TiebreakerIDs = nil
-		requireSuccess(t, writeHeadState(t.Context(), database, migrated.headState))
-		var violation error
-		if f.countSimultaneousTakeovers(database) > 1 {
-			violation = errors.New("both takeovers have succeeded")
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

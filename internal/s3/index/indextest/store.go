@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -21,6 +22,8 @@ type Store struct {
 	mutex  sync.Mutex
 	// videos has nil for a deleted video.
 	videos map[string][]byte
+	// derivedIDs has the results of DeriveIDs as keys.
+	derivedIDs sync.Map
 }
 
 // NewStore returns an empty store.
@@ -80,7 +83,21 @@ func (s *Store) Stat(ctx context.Context, videoID string) error {
 
 // ConfirmNotDeleted implements index.Store.
 func (s *Store) ConfirmNotDeleted(ctx context.Context, videoID string) error {
-	return s.Stat(ctx, videoID)
+	err := s.Stat(ctx, videoID)
+	if _, isDerived := s.derivedIDs.Load(videoID); isDerived && errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// DeriveIDs implements index.Store.
+func (s *Store) DeriveIDs(_ context.Context, videoID string) (derivedIDs []string, err error) {
+	id, err := videoid.Parse(videoID)
+	for _, derivedID := range s.signer.DeriveIDs(id) {
+		derivedIDs = append(derivedIDs, derivedID.String())
+		s.derivedIDs.Store(derivedID.String(), true)
+	}
+	return derivedIDs, err
 }
 
 // Delete implements index.Store.
