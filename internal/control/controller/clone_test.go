@@ -2,9 +2,11 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -48,4 +50,47 @@ func TestCloneOfRunningControllerIsRefused(t *testing.T) {
 	if startMatcher.hasMatched.Load() {
 		t.Error("the clone started an etcd member while its original restarted")
 	}
+}
+
+func replaceDirectoryByCopy(t *testing.T, directory string) {
+	original := directory + ".original"
+	testsupport.RequireSuccess(t, os.Rename(directory, original))
+	testsupport.RequireSuccess(t, os.CopyFS(directory, os.DirFS(original)))
+}
+
+// The process of the original directory may still run, and must not share a vote with its replacement.
+func TestCopiedControllerDoesNotResumeUnderItsMemberID(t *testing.T) {
+	const name = "west-controller"
+	for testName, isBlockCopy := range map[string]bool{"files": false, "blocks with --replace": true} {
+		t.Run(testName, func(t *testing.T) {
+			t.Parallel()
+			cluster := controltest.Start(t)
+			cluster.StopController(name)
+			if !isBlockCopy {
+				replaceDirectoryByCopy(t, cluster.GetDataDirectory(name))
+			}
+			// A join deletes the etcd directory, and gets a new member ID.
+			sentinelPath := filepath.Join(cluster.GetDataDirectory(name), "etcd", "sentinel")
+			testsupport.RequireSuccess(t, os.WriteFile(sentinelPath, nil, 0o600))
+			cluster.WaitForVoters(2)
+			cluster.StartController(name, controller.RunOptions{Replace: isBlockCopy})
+			checkControllerVotes(t, cluster, name)
+			if _, err := os.Stat(sentinelPath); !errors.Is(err, os.ErrNotExist) {
+				t.Fatalf("the copy has resumed with the log and the member ID of its original: err=%v", err)
+			}
+		})
+	}
+}
+
+func TestQuorumReturnsFromCopiesOfAllDirectories(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.Start(t)
+	for _, name := range cluster.Controllers {
+		cluster.StopController(name)
+		replaceDirectoryByCopy(t, cluster.GetDataDirectory(name))
+	}
+	for _, name := range cluster.Controllers {
+		cluster.StartController(name, restart)
+	}
+	checkControllerVotes(t, cluster, cluster.Controllers[0])
 }

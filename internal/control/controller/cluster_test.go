@@ -235,7 +235,8 @@ func testEmptyDiskRejoins(t *testing.T, cluster *controltest.Cluster) {
 // Without the check of its log, the follower would panic on the leader's first heartbeat.
 func testOldDiskRejoins(t *testing.T, cluster *controltest.Cluster) {
 	name := cluster.Controllers[(slices.Index(cluster.Controllers, cluster.GetStatus().Leader)+1)%len(cluster.Controllers)]
-	directory, backup := cluster.GetDataDirectory(name), filepath.Join(t.TempDir(), "backup")
+	// Only etcd's files are restored, so that the directory does not count as a copy, as with a block-level snapshot.
+	directory, backup := filepath.Join(cluster.GetDataDirectory(name), "etcd"), filepath.Join(t.TempDir(), "backup")
 	cluster.StopController(name)
 	if err := os.CopyFS(backup, os.DirFS(directory)); err != nil {
 		t.Fatal(err)
@@ -243,8 +244,8 @@ func testOldDiskRejoins(t *testing.T, cluster *controltest.Cluster) {
 	cluster.StartController(name, restart)
 	cluster.WaitForVoters(3)
 	toggleDemotion(t, cluster)
-	cluster.WipeController(name)
-	if err := os.Rename(backup, directory); err != nil {
+	cluster.StopController(name)
+	if err := errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)); err != nil {
 		t.Fatal(err)
 	}
 	cluster.StartController(name, restart)

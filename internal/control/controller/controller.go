@@ -58,7 +58,7 @@ const (
 type RunOptions struct {
 	// Initialize is for the first start of a controller. The directory must be empty.
 	Initialize bool
-	// Replace is for a lost disk: the controller rejoins the others and catches up.
+	// Replace is for a lost disk, or a block-level copy of one: the controller rejoins the others and catches up.
 	Replace bool
 	// FormatEmpty suits every start. It is Replace, unless the other processes show that the cluster is new.
 	FormatEmpty bool

@@ -53,6 +53,25 @@ func TestChooseStartAction(t *testing.T) {
 	}
 }
 
+func TestChooseCopyAction(t *testing.T) {
+	voter, learner := pollReply{IsMember: true, IsVoter: true}, pollReply{IsMember: true}
+	leader := pollReply{IsMember: true, IsVoter: true, IsLeader: true, HasLeader: true}
+	for _, testCase := range []struct {
+		replies  map[string]pollReply
+		expected startAction
+	}{
+		{map[string]pollReply{"self": {}, "a": voter}, actionResume},
+		{map[string]pollReply{"self": {}, "a": voter, "b": learner}, actionResume},
+		{map[string]pollReply{"self": {}, "a": voter, "b": voter}, actionWait},
+		{map[string]pollReply{"self": {}, "a": leader}, actionResume},
+		{map[string]pollReply{"self": {}, "a": leader, "b": voter}, actionJoin},
+	} {
+		if actual := chooseCopyAction(testCase.replies, 3); actual != testCase.expected {
+			t.Errorf("%+v: actual=%d", testCase, actual)
+		}
+	}
+}
+
 func TestFoundersNeverShareAGeneration(t *testing.T) {
 	founders := map[uint64]int{}
 	for highest := range uint64(20) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // The data directory holds these entries and mapstore.FileName.
@@ -36,12 +37,19 @@ type identity struct {
 	IsFounder bool `json:"is_founder,omitempty"`
 	// IsUnused is true from formatting with RunOptions.FormatEmpty until the first start of etcd.
 	IsUnused bool `json:"is_unused,omitempty"`
+	// LockBirthTime is that of the lock file when etcd last started, 0 if it is unknown, or replacedBirthTime.
+	LockBirthTime int64 `json:"lock_birth_time,omitempty"`
 }
+
+// replacedBirthTime records RunOptions.Replace, by which an operator declares a copy that no birth time reveals.
+const replacedBirthTime = -1
 
 // dataDirectory is safe for concurrent use.
 type dataDirectory struct {
 	path string
 	lock *fileutil.LockedFile // nil before format
+	// lockBirthTime is that of the lock file, or 0 if it is unknown.
+	lockBirthTime int64
 	// isUnused is identity.IsUnused, for polls, which must not wait for mutex during a stalled write.
 	isUnused atomic.Bool
 
@@ -82,6 +90,8 @@ func openDataDirectory(path string, owner identity, options RunOptions) (*dataDi
 			path, stored.Name, stored.ClusterID, owner.Name, owner.ClusterID)
 	case options.Initialize:
 		return nil, fmt.Errorf("controller.data_directory=%q is already formatted: start without --initialize", path)
+	case options.Replace:
+		directory.identity.LockBirthTime = replacedBirthTime
 	}
 	return directory, nil
 }
@@ -94,6 +104,7 @@ func (d *dataDirectory) format() (err error) {
 	if d.lock, err = fileutil.TryLockFile(filepath.Join(d.path, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return fmt.Errorf("lock controller.data_directory=%q: %w", d.path, err)
 	}
+	d.lockBirthTime, _, _ = fsutil.GetFileTimes(d.lock.Name()) // An error leaves it unknown.
 	return d.updateIdentity(func(*identity) {})
 }
 
@@ -118,12 +129,20 @@ func (d *dataDirectory) hasMember(generation uint64) bool {
 	return d.identity.HasMember && d.identity.Generation == generation
 }
 
+// isCopy reports whether etcd last started in another directory, where its process may still run.
+func (d *dataDirectory) isCopy() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.identity.LockBirthTime != 0 && d.identity.LockBirthTime != d.lockBirthTime
+}
+
 // recordMember declares that the etcd directory holds a member of generation.
 func (d *dataDirectory) recordMember(generation uint64) error {
 	return d.updateIdentity(func(stored *identity) {
 		stored.HasMember = true
 		stored.Generation = generation
 		stored.IsUnused = false
+		stored.LockBirthTime = d.lockBirthTime
 	})
 }
 

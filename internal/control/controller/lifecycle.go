@@ -191,6 +191,10 @@ func (c *controller) resumeSession(generation uint64, replies map[string]pollRep
 		return errors.Join(fmt.Errorf("the log is unreadable, so this controller will rejoin: %w", err), c.directory.invalidateMember())
 	}
 	controllerCount := len(c.store.GetMap().Controllers)
+	copyAction := actionResume
+	if c.directory.isCopy() {
+		copyAction = chooseCopyAction(replies, controllerCount)
+	}
 	switch action := chooseStartAction(lastIndex, replies, controllerCount); {
 	case action == actionWait:
 		return errNoMajority
@@ -198,6 +202,10 @@ func (c *controller) resumeSession(generation uint64, replies map[string]pollRep
 		return c.newUnreachedError()
 	case action == actionJoin:
 		return errors.Join(fmt.Errorf("the log ends at index=%d and is outdated, so this controller will rejoin", lastIndex), c.directory.invalidateMember())
+	case copyAction == actionWait:
+		return errors.New("the data directory is a copy, so this controller waits for the others to elect a leader")
+	case copyAction == actionJoin:
+		return errors.Join(errors.New("the data directory is a copy, so this controller will rejoin"), c.directory.invalidateMember())
 	default:
 		if err := etcdmember.CheckDatabase(c.directory.getEtcdPath()); errors.Is(err, clustermap.ErrUnsupportedFormat) {
 			return fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)

@@ -53,6 +53,7 @@ type pollReply struct {
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool     `json:"is_member,omitempty"`
+	IsVoter      bool     `json:"is_voter,omitempty"` // Release 0.5.0 omits it.
 	IsLeader     bool     `json:"is_leader,omitempty"`
 	HasLeader    bool     `json:"has_leader,omitempty"` // false for a learner
 	AppliedIndex uint64   `json:"applied_index,omitempty"`
@@ -167,7 +168,8 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	if active := c.getSession(); active != nil && active.generation == request.Generation {
 		status := active.GetStatus()
 		reply.IsMember, reply.IsLeader, reply.AppliedIndex = true, status.IsLeader, status.AppliedIndex
-		reply.HasLeader = status.Leader != "" && !status.IsLearner
+		reply.IsVoter = !status.IsLearner
+		reply.HasLeader = status.Leader != "" && reply.IsVoter
 		reply.NeedsRestart = !active.CanDial(peer)
 		if status.IsLeader {
 			reply.MemberIDs = active.ListMemberIDs()

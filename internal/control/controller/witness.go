@@ -85,6 +85,27 @@ func chooseStartAction(lastIndex uint64, replies map[string]pollReply, controlle
 	return actionResume
 }
 
+// chooseCopyAction decides from a poll whether a copied directory may resume. Its member ID may still be in use by the
+// original's process, and a join ends that ID. So a copy resumes only if the others have no quorum without it.
+func chooseCopyAction(replies map[string]pollReply, controllerCount int) startAction {
+	voterCount, hasLeader := 0, false
+	for _, reply := range replies {
+		hasLeader = hasLeader || reply.IsLeader
+		if reply.IsVoter || reply.HasLeader {
+			voterCount++
+		}
+	}
+	switch {
+	// A leader alone proves no quorum: it remains for an election timeout after the others have stopped.
+	case voterCount*2 <= controllerCount:
+		return actionResume
+	case hasLeader:
+		return actionJoin
+	default:
+		return actionWait
+	}
+}
+
 // isReachedByMajority reports whether a majority of the controllers, this one included, found incarnation when they last
 // polled this controller's address. A clone at another address never is, even while its original is stopped or cut off.
 func isReachedByMajority(incarnation uint64, replies map[string]pollReply, controllerCount int) bool {

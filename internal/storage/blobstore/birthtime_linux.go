@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
@@ -52,13 +51,9 @@ func (directory directory) getFileTimes(name string) (birthTime, modificationTim
 
 // getFileTimes returns nanoseconds since 1970, or zeros if the kernel cannot tell the birth time.
 func getFileTimes(path string) (birthTime, modificationTime int64, err error) {
-	var status unix.Statx_t
-	if err := fsutil.RetryOnEINTR(func() error {
-		return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status)
-	}); isOutOfResources(err) {
-		return 0, 0, err
-	} else if err != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return 0, 0, nil
+	birthTime, modificationTime, err = fsutil.GetFileTimes(path)
+	if !isOutOfResources(err) {
+		err = nil
 	}
-	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec), status.Mtime.Sec*1e9 + int64(status.Mtime.Nsec), nil
+	return birthTime, modificationTime, err
 }

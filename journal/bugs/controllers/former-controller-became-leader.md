@@ -10,6 +10,6 @@
 
 **Cost.** A controller that moves with its directory rejoins as a learner, and cannot help to form a quorum before that.
 
-**Limit.** Two processes with one `peer_url` and copies of one directory share a member ID until the former one notices a refusal, within about a second. etcd has no hook by which a dial could name its process. `TestMemberThatIsNotAtItsPeerURLDoesNotVote` is its expected failure.
+**Limit.** A replacement under the same `peer_url` is no move, and [has its own entry](copied-controller-shared-its-vote.md).
 
 **Tests.** `TestControllerThatWasPausedDuringItsMoveStopsVoting`, `TestControllerThatFindsItselfAtItsAddressStopsVoting`, `TestMembersFollowOnlyTheStoredMap`.

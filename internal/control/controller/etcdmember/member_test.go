@@ -117,7 +117,7 @@ func TestDialAcceptsOnlyTheCertificateOfAController(t *testing.T) {
 	}
 }
 
-// A replacement with a copy of the directory would have the same member ID and peer URL as this former process.
+// A replacement that resumes from a copy of the directory has the same member ID and peer URL as this former process.
 func TestMemberThatIsNotAtItsPeerURLDoesNotVote(t *testing.T) {
 	cluster, bootstrap, options := provisionMember(t)
 	founders := bootstrap.Controllers[:2]
