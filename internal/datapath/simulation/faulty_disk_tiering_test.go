@@ -2,15 +2,16 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+// The holder keeps its replica for as long as it lacks the commit marker.
 func TestDemotionSucceedsBesideAFullHolder(t *testing.T) {
 	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
 		subject, full := cluster.createHotVideo(), cluster.getHolder(0)
@@ -20,46 +21,82 @@ func TestDemotionSucceedsBesideAFullHolder(t *testing.T) {
 			}
 			return nil
 		})
-		knownbug.ExpectFailure(cluster.t, cluster.demoteVideo(cluster.getSpareNode(1), subject))
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(1), subject))
+		cluster.requireReplicaCount(subject, 1)
+		cluster.requireRecords(full, subject, replicaRecord)
 		cluster.setInterceptor(nil)
+		time.Sleep(3 * time.Minute)
+		cluster.requireReplicaCount(subject, 0)
 	})
 }
 
-// The simulated disk reports no stall, like a real one in the first seconds of its stall.
+// Like a real disk, the simulated one reports its stall only once the write has taken diskmonitor.StallTimeout.
 func TestPromotionDoesNotWaitForAStalledWrite(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, stalled := cluster.createColdVideo(), cluster.getHolder(0)
+		disk := cluster.getDisk(stalled)
 		cluster.setInterceptor(func(current step) error {
 			if isWrite(current, stalled) && len(current.write.Keys) > 0 && isReplicaWrite(current) && !current.write.IsApplied {
+				time.AfterFunc(diskmonitor.StallTimeout, func() { disk.StallVolume(0) })
 				time.Sleep(2 * time.Minute)
 			}
 			return nil
 		})
 		startedAt := time.Now()
-		err := cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0)
-		var violation error
+		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
 		if duration := time.Since(startedAt); duration > 20*time.Second {
-			violation = errors.Join(fmt.Errorf("the promotion took duration=%s", duration), err)
+			cluster.t.Errorf("the promotion took duration=%s", duration)
 		}
-		knownbug.ExpectFailure(cluster.t, violation)
+		cluster.requireReplicaCount(subject, 2)
 		cluster.setInterceptor(nil)
 		time.Sleep(2 * time.Minute)
 	})
 }
 
-// Before format version 3, the third candidate may run release 0.5.0, which releases such a replica within a minute.
-func TestPromotionCountsNoThirdCandidateDuringAnUpgrade(t *testing.T) {
+// simulateDuringUpgrade runs scenario at the format version of release 0.5.0. A third candidate of that release drops a
+// pinned replica within a minute, unless it is an acting primary.
+func simulateDuringUpgrade(t *testing.T, scenario func(*cluster)) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.formatVersion = clustermap.FormatVersion2
-	runSimulation(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, scenario)
+}
+
+func TestPromotionCountsNoThirdCandidateDuringAnUpgrade(t *testing.T) {
+	simulateDuringUpgrade(t, func(cluster *cluster) {
 		subject := cluster.createColdVideo()
 		cluster.refuseReplicas(blobstore.ErrFull, cluster.getHolder(0))
-		var violation error
-		if cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0) == nil {
-			violation = errors.New("the promotion is acknowledged with a replica on the third candidate")
+		if err := cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0); !errors.Is(err, wire.ErrDiskFull) {
+			cluster.t.Errorf("err=%v, expected the refusal of the full primary", err)
 		}
-		knownbug.ExpectFailure(cluster.t, violation)
 		cluster.setInterceptor(nil)
+	})
+}
+
+func TestPromotionReplacesStoppedPrimaryDuringAnUpgrade(t *testing.T) {
+	simulateDuringUpgrade(t, func(cluster *cluster) {
+		subject := cluster.createColdVideo()
+		cluster.crashNodes(cluster.getHolder(0))
+		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
+		cluster.requireReplicaCount(subject, 2)
+	})
+}
+
+func TestHandoffCountsNoThirdCandidateDuringAnUpgrade(t *testing.T) {
+	simulateDuringUpgrade(t, func(cluster *cluster) {
+		subject := cluster.createColdVideo()
+		cluster.promoteInFirstRegion(subject, true)
+		previous := cluster.getHolder(0)
+		cluster.refuseReplicas(blobstore.ErrFull, cluster.listNodes()...)
+		cluster.drainNodes(previous)
+		cluster.refuseReplicas(blobstore.ErrFull, cluster.getHolder(0))
+		time.Sleep(3 * time.Minute)
+		if cluster.getRecords(previous, subject)&replicaRecord == 0 {
+			cluster.t.Errorf("previous=%s has released its pinned replica", previous.name)
+		}
+		cluster.setInterceptor(nil)
+		time.Sleep(2 * time.Minute)
+		cluster.requireReplicaCount(subject, 2)
+		cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord|markerRecord|1<<0)
 	})
 }

@@ -1,9 +1,13 @@
-# Open: `demote` keeps failing while one holder has no space for a commit marker
+# `demote` kept failing while one holder had no space for a commit marker
 
-**Found by** an independent test of tiering. About 22 of 90 demotions failed in each attempt, and the error named no node.
+**Found by** an independent test of tiering. About 22 of 90 demotions failed in each attempt, although none failed with that machine killed.
 
-**Cause.** A forced release goes only to the holders with a marker, and the retry excuses a stalled holder, but not a full one.
+**Cause.** A holder drops its replica only once it has the commit marker. The inspection after the release excused the replica of a stalled holder, but not that of a full one.
 
-**Fix.** None has been tried. Free space on that node.
+**Fix.** A candidate that refuses a step for a full disk counts as absent, like a stalled one. It has the demotion's record, or pulls it, and releases its replica once it can store the marker.
 
-**Tests.** `TestDemotionSucceedsBesideAFullHolder` is the expected failure.
+**Rejected.** A release without the holder's own marker would free the space at once, but removes one of the guards of the only path that drops a replica.
+
+**Cost.** The replica stays on the full node until then.
+
+**Test.** `TestDemotionSucceedsBesideAFullHolder`.

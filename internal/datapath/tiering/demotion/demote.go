@@ -45,7 +45,7 @@ type demotion struct {
 	excludedEncoders clustermap.SlotSet // Encoders that failed, and the regions whose encoder skipped no holder.
 
 	stalled     clustermap.SlotSet // Candidates without which a step went on.
-	diskStalled clustermap.SlotSet // Candidates that refused a step, because their disk is stalled.
+	unwritable  clustermap.SlotSet // Candidates that refused a step, because their disk is stalled or full.
 	markers     clustermap.SlotSet // Candidates that acknowledged the commit marker.
 	replicas    clustermap.SlotSet // Candidates that had a replica then.
 	neededSlots clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
@@ -104,8 +104,8 @@ func (coordinator *coordinator) recordStatus(video *demotion, slot int, status w
 	if status == wire.StatusStalled {
 		video.stalled = video.stalled.With(slot)
 	}
-	if status == wire.StatusDiskStalled {
-		video.diskStalled = video.diskStalled.With(slot)
+	if status == wire.StatusDiskStalled || status == wire.StatusDiskFull {
+		video.unwritable = video.unwritable.With(slot)
 	}
 }
 

@@ -268,7 +268,7 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
 		// The inspection skips a stalled candidate, which may have a replica and is usually only busy.
 		isCandidateBusy := attemptCount > 0 && !isLastAttempt && (hasBusyCandidate(view, locations) || video.hasSkippedBusyCandidate(view))
-		if locations.Replicas &^= video.diskStalled; isLastAttempt {
+		if locations.Replicas &^= video.unwritable; isLastAttempt {
 			locations.Replicas &^= video.stalled
 		}
 		// Without a verified stripe, as with a region down, unreachable holders may have replicas.

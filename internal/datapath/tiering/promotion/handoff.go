@@ -63,7 +63,7 @@ func (promoter *Promoter) HandOffReplicas(ids []videoid.ID) []videoid.ID {
 }
 
 // excludeUnreplacedPins removes each pinned video whose region would lose a replica from releasable. It first offers
-// the replica to the candidates that are no acting primaries.
+// the replica to the other candidates that would keep it.
 func (promoter *Promoter) excludeUnreplacedPins(view peer.View, releasable []videoid.ID, handoffs []*replicaHandoff) []videoid.ID {
 	isReleasable := map[videoid.ID]bool{}
 	for _, id := range releasable {
@@ -74,7 +74,7 @@ func (promoter *Promoter) excludeUnreplacedPins(view peer.View, releasable []vid
 	})
 	for _, handoff := range unreplaced {
 		group := handoff.id.GetGroup()
-		handoff.targets = view.GetResponsiveSlots(group, view.GetRegionCandidates(group, view.Region)&^handoff.targets)
+		handoff.targets = view.GetResponsiveSlots(group, getPinnableSlots(view, group, view.Region)&^handoff.targets)
 		if slot, isHolder := view.FindSlot(group, view.Self); isHolder {
 			handoff.targets = handoff.targets.Without(slot)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -132,7 +133,7 @@ func (answers pinAnswers) selectNextSlots(view peer.View, group uint32, regions 
 				return 0
 			}
 		}
-		slots |= selectHolders(view, group, eligible, max(missingCount, 0))
+		slots |= selectHolders(view, group, eligible&getPinnableSlots(view, group, region), max(missingCount, 0))
 	}
 	return slots
 }
@@ -175,13 +176,17 @@ func combineOutcomes(clusterMap *clustermap.Map, regions []int, outcomes [cluste
 
 func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
 	errs := promoter.Pins.ApplyPins(ctx, request)
-	// A release that has checked for the pins before their arrival must end before the replicas count as present.
-	unlock, err := promoter.Heat.LockVideos(ctx, request.IDs)
-	if err != nil {
-		return nil, err
+	if err := promoter.Local.RunUnlessStalled(func() error {
+		// A release that has checked for the pins before their arrival must end before the replicas count as present.
+		unlock, err := promoter.Heat.LockVideos(ctx, request.IDs)
+		if err == nil {
+			unlock()
+			promoter.restoreReplicas(ctx, request.IDs, errs)
+		}
+		return err
+	}); err != nil {
+		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
-	unlock()
-	promoter.restoreReplicas(ctx, request.IDs, errs)
 	return promoter.Local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }
 
