@@ -112,6 +112,12 @@ func TestSlowestReadOfEachIntervalIsLogged(t *testing.T) {
 		for _, waitTime := range []time.Duration{time.Second, time.Second, 8 * time.Second, 2 * time.Second} {
 			finishRead(waitTime, time.Second)
 		}
+		server.slowReads.mutex.Lock() // The timer's goroutine locks it after each line.
+		earlyOutput := output.String()
+		server.slowReads.mutex.Unlock()
+		if strings.Count(earlyOutput, "\n") != 1 {
+			t.Fatalf("before the interval's end: output=%q", earlyOutput)
+		}
 		time.Sleep(10 * slowReadLogInterval)
 		server.slowReads.close()
 		lines := strings.Split(strings.TrimSpace(output.String()), "\n")

@@ -107,7 +107,7 @@ func TestOnlyLargeUploadsArePacedAndOnlyWhileViewersWait(t *testing.T) {
 		sizeBytes, hitsPerSecond                  int
 		schedulingDelay, minDuration, maxDuration time.Duration
 	}{
-		{16 << 20, 100, time.Millisecond, 0, 450 * time.Millisecond},
+		{16 << 20, 100, time.Millisecond, 0, 400 * time.Millisecond},
 		{videoid.ChunkBytes, 100, time.Second, 0, 0},
 		{16 << 20, 2, time.Second, 0, 0},
 		{16 << 20, 100, time.Second, 15 * time.Second, 16 * time.Second},

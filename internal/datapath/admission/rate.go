@@ -32,7 +32,7 @@ func getRatePolicy(class Class) ratePolicy {
 	return [ClassCount]ratePolicy{
 		ClassHot:        {10 * time.Millisecond, 32 << 20, unlimitedBytesPerSecond, 0.75},
 		ClassStarted:    {6 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond, 0.125},
-		ClassUpload:     {2 * time.Millisecond, 1 << 20, 24 << 20, 0},
+		ClassUpload:     {2 * time.Millisecond, 1 << 20, 28 << 20, 0},
 		ClassBackground: {2 * time.Millisecond, 64 << 20, unlimitedBytesPerSecond, 0},
 	}[class]
 }

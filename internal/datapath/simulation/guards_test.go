@@ -141,6 +141,20 @@ func TestReleaseUnderOldSlotListDropsNothing(t *testing.T) {
 	})
 }
 
+// The same faults, while the holders may finish the demotion themselves under the new slot list.
+func TestDemotionWhoseCoordinatorCrashesDuringADrainLosesNothing(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, coordinator := cluster.createPromotedVideo(), cluster.getSpareNode(0)
+		cluster.delaySteps(5*time.Second, func(current step) bool { return isRequest(current, wire.Release) })
+		go func() { _ = cluster.demoteVideo(coordinator, subject) }()
+		time.Sleep(time.Second)
+		cluster.crashNodes(coordinator)
+		cluster.drainNodes(cluster.getHolder(8))
+		time.Sleep(10 * time.Second)
+		cluster.finishScenario()
+	})
+}
+
 func TestFragmentStaysUntilNewHolderAcknowledges(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		cluster.createColdVideo()

@@ -99,7 +99,8 @@ func TestCatchUpSendsNoSketchBeforeUpgradeIsFinalized(t *testing.T) {
 // The receiver of one message of a reconciliation crashes, and restarts a second later.
 func TestCatchUpSurvivesCrashAtEachMessage(t *testing.T) {
 	t.Parallel()
-	for stepNumber := int64(1); stepNumber <= 4; stepNumber++ {
+	const minMessageCount = 4 // The catch-up of one of the slots has no more.
+	for stepNumber := int64(1); stepNumber <= 8; stepNumber++ {
 		t.Run(fmt.Sprintf("step=%d", stepNumber), func(t *testing.T) {
 			simulateLaggingSlots(t, clustermap.FormatVersion2, func(cluster *cluster, slot int) {
 				missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)
@@ -118,10 +119,12 @@ func TestCatchUpSurvivesCrashAtEachMessage(t *testing.T) {
 					return true
 				})
 				cluster.requireCatchUp(cluster.getHolder(slot), missedIDs, deletedIDs)
-				if stepCount.Load() < stepNumber {
+				if stepCount.Load() < min(stepNumber, minMessageCount) {
 					cluster.t.Fatalf("stepCount=%d is below stepNumber=%d", stepCount.Load(), stepNumber)
 				}
-				<-restarted
+				if stepCount.Load() >= stepNumber {
+					<-restarted
+				}
 			})
 		})
 	}

@@ -44,7 +44,6 @@ var classLimits = [ClassCount]struct {
 const (
 	// MaxWaitingCount is the number of waiting requests in a class from which Scheduler.IsFull holds.
 	MaxWaitingCount = 512
-	longQueueLength = 6
 	// activityPeriod is the time after a request for which further ones of its class are expected.
 	activityPeriod = time.Second
 	// minSlotTimeout is the least time after which a request in the device stops counting toward the depth. So a write
@@ -137,7 +136,8 @@ func (queue *queue) getTimeout() (expiresAt time.Duration, exists bool) {
 	return queue.getSlotExpiry(), true
 }
 
-// selectClass returns a starved class, and otherwise the highest that waits.
+// selectClass returns a starved class, and otherwise the highest that waits. While views start, the device's last
+// slot is reserved for them and for starved classes.
 func (queue *queue) selectClass(now time.Duration) (_ Class, exists bool) {
 	freeCount := queue.getDepth() - len(queue.active)
 	if freeCount <= 0 || len(queue.active) > 0 && queue.needsIdleDevice() {
@@ -150,16 +150,10 @@ func (queue *queue) selectClass(now time.Duration) (_ Class, exists bool) {
 	}
 	for class := range ClassCount {
 		if len(queue.classes[class].waiting) > 0 {
-			return class, class == ClassStart || freeCount > 1 || !queue.isLastSlotReserved(now)
+			return class, class == ClassStart || freeCount > 1 || !queue.isClassActive(now, ClassStart)
 		}
 	}
 	return 0, false
-}
-
-// isLastSlotReserved reports whether the device's last slot is left to starts. That saves each one request's time, but
-// leaves a hard disk idle during every wake-up of this process, which a long queue cannot afford.
-func (queue *queue) isLastSlotReserved(now time.Duration) bool {
-	return queue.isClassActive(now, ClassStart) && len(queue.classes[ClassView].waiting) < longQueueLength
 }
 
 func (queue *queue) isClassActive(now time.Duration, class Class) bool {

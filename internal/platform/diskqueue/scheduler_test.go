@@ -95,7 +95,7 @@ func TestStartWaitsForOneRequestOfASaturatedDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := newFakeDisk(hardDiskLatency, 1)
 		disk.readPosition(ClassStart, 0)
-		disk.startClosedLoop(ClassBackground, 20, 10*time.Second)
+		disk.startClosedLoop(ClassView, 20, 10*time.Second)
 		for range 100 {
 			time.Sleep(73 * time.Millisecond)
 			if latency := disk.readPosition(ClassStart, 0); latency > 2*hardDiskLatency {

@@ -71,7 +71,7 @@ func TestStartOvertakesViewsAndVerifications(t *testing.T) {
 		backlog := timed.GetDiskBacklog()
 		startedAt := time.Now()
 		timed.expectSuccess(timed.readFragment(diskqueue.ClassStart))
-		if latency := time.Since(startedAt); latency > 3*hardDiskLatency || backlog < 48*hardDiskLatency || backlog > 50*hardDiskLatency {
+		if latency := time.Since(startedAt); latency > 2*hardDiskLatency || backlog < 49*hardDiskLatency || backlog > 50*hardDiskLatency {
 			t.Errorf("latency=%v backlog=%v", latency, backlog)
 		}
 	})
@@ -79,7 +79,7 @@ func TestStartOvertakesViewsAndVerifications(t *testing.T) {
 
 func TestFullDiskQueueRefusesReadsAndLosesNothing(t *testing.T) {
 	runOnTimedDisk(t, hardDiskLatency, func(t *testing.T, timed *timedHarness) {
-		for range 2 + diskqueue.MaxWaitingCount {
+		for range 1 + diskqueue.MaxWaitingCount {
 			timed.callers.Go(func() { timed.expectSuccess(timed.readFragment(diskqueue.ClassView)) })
 		}
 		synctest.Wait()
