@@ -89,7 +89,7 @@ func describeVideo(id videoid.ID) Video {
 func getVideoPath(id videoid.ID) string { return videosPath + "/" + id.String() }
 
 // Stat returns the description of a video, after the cluster has confirmed that
-// the video is readable.
+// it has enough records of the video. It reads none of their bytes.
 func (c *Client) Stat(ctx context.Context, id string) (Video, error) {
 	parsedID, err := parseID(id)
 	if err != nil {

@@ -78,12 +78,15 @@ paths:
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}
         - {name: If-None-Match, in: header, schema: {type: string}}
+        - {name: X-Request-Id, in: header, description: "Like traceparent, it adds Server-Timing and makes the response private", schema: {type: string}}
+        - {name: Empty-Refusal, in: header, description: A 503 with Refusal-Cause then has no body, schema: {type: string}}
       responses:
         "200":
           description: The whole video
           headers: &videoHeaders
             ETag: &etag {required: true, description: Strong and equal on every node, schema: {type: string, pattern: '^"'}}
-            Cache-Control: &immutable {required: true, schema: {type: string, pattern: '^public, max-age=\d+, immutable$'}}
+            Cache-Control: &immutable {required: true, schema: {type: string, pattern: '^(public|private), max-age=\d+, immutable$'}}
+            Server-Timing: {description: Only with X-Request-Id or traceparent, schema: {type: string}}
             Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
           content: {video/*: &binary {schema: {type: string, format: binary}}, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}
         "206":
@@ -117,7 +120,7 @@ paths:
       parameters:
         - {name: force_s3, in: query, description: Lets a delete or admin token delete a video of the S3 gateway, schema: {type: boolean, default: false}}
       responses:
-        "204": {description: "The tombstone is durable, and every connected node answers 410 within 5 s"}
+        "204": {description: "The tombstone is durable, and every connected node answers 410 within 5 s, or 503 while it cannot know"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {description: "The video belongs to the S3 gateway, and the request has neither its token nor force_s3", content: *problem}
@@ -133,7 +136,10 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
-        "409": {description: The cluster has the video already, content: *problem}
+        "409":
+          description: The cluster has the video already, and has verified it
+          headers: {Coralreel-Verification: {required: true, schema: {type: string, enum: [device]}}}
+          content: *problem
         "410": {$ref: "#/components/responses/Deleted"}
         "415": {description: The body is a multipart form or is encoded, content: *problem}
         "422": {description: The placement group is beyond the first 65536, content: *problem}
@@ -255,7 +261,7 @@ paths:
       responses:
         "200":
           description: The whole video
-          headers: {ETag: *etag, Cache-Control: {required: true, schema: {type: string, pattern: '^public, max-age=\d+, must-revalidate$'}}}
+          headers: {ETag: *etag, Cache-Control: {required: true, schema: {type: string, pattern: '^(public|private), max-age=\d+, must-revalidate$'}}}
           content: {video/*: *binary, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}
         "206": {description: Ranges of the video}
         "401": {description: The URL is invalid or has expired, content: *problem}
@@ -275,6 +281,34 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/videos/{id}/confirmation:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    post:
+      operationId: confirmNotDeleted
+      tags: [video]
+      summary: Ask a quorum whether a delete of the video was acknowledged before this request
+      security: [{gatewayToken: []}, {adminToken: []}]
+      responses:
+        "204": {description: No delete was acknowledged}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/videos/{id}/derived-ids:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    post:
+      operationId: deriveIDs
+      tags: [video]
+      summary: Get IDs without a video, which depend only on this ID
+      security: [{gatewayToken: []}, {adminToken: []}]
+      responses:
+        "200":
+          description: The IDs, which a delete and a confirmation accept
+          content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {$ref: "#/components/schemas/ID"}}}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
 
   /healthz:
     get:
@@ -693,8 +727,13 @@ components:
     NotFound: {description: This cluster never issued the ID, headers: {Cache-Control: *noStore}, content: *problem}
     Deleted: {description: The video was deleted, headers: {Cache-Control: *noStore}, content: *problem}
     Unavailable:
-      description: Holders or controllers are out of reach, or the node sheds load or drains
-      headers: {Cache-Control: *noStore, Retry-After: {required: true, schema: {type: integer}}}
+      description: >-
+        Holders or controllers are out of reach, the node sheds load or drains, or a promotion or demotion needs a finalized upgrade.
+        A read with Empty-Refusal may get no body
+      headers:
+        Cache-Control: *noStore
+        Retry-After: {required: true, schema: {type: integer}}
+        Refusal-Cause: {description: The node lacks cores for a read, schema: {type: string, enum: [cores]}}
       content: *problem
 
   schemas:

@@ -141,6 +141,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The load generator](load-generator.md)
 - [Benchmarks of load that changes](transient-workloads.md)
 - [Whether the changed tests are as strict](changed-tests.md)
+- [Tests that release 0.5.0 had loosened](restored-tests.md)
 - [Testing faults that stay](lasting-faults.md)
 - [An independent check of the rewritten data path](independent-check-of-rewrite.md)
 

@@ -190,7 +190,10 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 	for _, operationID := range []string{"describeVideo", "readManifest", "checkHealth", "checkRegions", "getRoutes", "discoverNodes"} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}
+	checker.call("readVideo", http.StatusOK, apiCall{id: id, header: http.Header{"X-Request-Id": {"request"}}})
 	checker.call("verifyVideo", http.StatusNoContent, apiCall{id: id})
+	checker.call("confirmNotDeleted", http.StatusNoContent, apiCall{id: id})
+	checker.call("deriveIDs", http.StatusOK, apiCall{id: id})
 	return id
 }
 

@@ -1,0 +1,27 @@
+# Tests that release 0.5.0 had loosened
+
+An independent review listed the tests whose limit, timing or workload had changed since release 0.4.0. The entries of the proxies and of panics have their own.
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| `TestStartOvertakesViewsAndVerifications`, `TestStartWaitsForOneRequestOfASaturatedDisk` | A start could wait for two requests instead of one, and the second test's load had become background work | Restored. The disk queue again reserves its last slot for starts, however many views wait. A saturated hard disk then idles during each wake-up of the process |
+| `TestOnlyLargeUploadsArePacedAndOnlyWhileViewersWait` | 450 instead of 400 ms | Restored. A paced upload starts at 28 instead of 24 MiB/s, and the target delay stays 2 ms |
+| `TestCatchUpSurvivesCrashAtEachMessage` | Four crash points instead of eight | Restored. The catch-up of one slot now has only four messages, which was the reason, but the other has more |
+| `TestSlowestReadOfEachIntervalIsLogged` | The check before the interval's end | Restored under the log's mutex, beside the check of the timestamp |
+| `TestReleaseUnderOldSlotListDropsNothing` | It blocks the holders' own commits | It stays, because a holder may now finish the demotion, and then rightly drops the replica. `TestDemotionWhoseCoordinatorCrashesDuringADrainLosesNothing` has the earlier faults under the simulation's oracles |
+| The S3 index's simulation | It stopped the gateways before a rebuild, and showed deletions at once | Rebuilds run beside gateways and each other, and `Stat` lags by 5 s. Only a rebuild's transaction takes simulated time |
+| `checkCardinality` | The 300 series excluded those of disks | It stays: the manual of 0.4.0 already gave one bound for the node and one for each disk, and the test checks both. The bound for a disk rose from 5 to 11 with the disk queue's metrics |
+| `TestBacklogOfAnyLengthLeavesMostRequestsInTime` | The longest wait rose from 4 to 8 times the backlog, and the late share fell from 26% to 13% | It stays. By Little's law the mean wait equals the backlog, so the late share times the longest wait is at least 1. Restoring either limit loosens the other, and [the present pair serves more reads in time](goodput.md) |
+| `TestColdStartWithPausedResolver` | The manual said that such a start never waits | It stays. That test was an expected failure in 0.4.0. Only a timeout reveals a silent node, unless every cold start asks two |
+
+## Contradictions of the manual
+
+Where two pages differed, the stronger statement now holds, except in these cases:
+
+| Statement | Why the weaker one remains |
+| --- | --- |
+| A deleted video gets `410` within 5 s, or `503` | A node that may have missed a deletion [cannot know](fail-closed-lookups.md) |
+| Erasure covers working disks of connected members | No process can write to any other |
+| `Stat` reads no bytes | [Latent damage](bugs/reads/latent-damage-confirmed.md) is found only by reading the whole video |
+| Some times of the policy are fixed | They bound batches and clock offsets, which do not scale with the heat |
+| A private URL shares six characters with its ID | They name the placement group, by which proxies route |
