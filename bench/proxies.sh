@@ -32,7 +32,11 @@ run_bench() {
 	"$binary" bench --size "$size" --rate "$rate" --region east --pin-cores "${SERVER_CORES:-0-3}" --warm-up "${warm_up_seconds}s" "$@"
 }
 
-get_cpu_nanoseconds() { awk '{ sum += $1 } END { printf "%.0f", sum }' /proc/"$1"/task/*/schedstat; }
+# get_cpu_nanoseconds PID includes the children of PID.
+get_cpu_nanoseconds() {
+	local pid
+	for pid in "$1" $(pgrep --parent "$1"); do cat /proc/"$pid"/task/*/schedstat; done | awk '{ sum += $1 } END { printf "%.0f", sum }'
+}
 
 # measure_proxy haproxy|nginx
 measure_proxy() {

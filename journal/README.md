@@ -59,6 +59,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Telling an absent video from a slow one](absent-videos.md)
 - [Proxies, and routing by video](route-by-video.md)
 - [Proxies for a region of 800 nodes](proxies-at-scale.md)
+- [nginx runs in front of HAProxy](nginx-in-front-of-haproxy.md)
 - [Slow peers, timeouts and versions](slow-peers.md)
 - [Wake-ups, connections and the cost of a call](wake-ups.md)
 

@@ -25,16 +25,15 @@ const haproxyMapSuffix = ".routes"
 func newRoutesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "routes FILE",
-		Short: "Write the nodes, and the videos that each stores, into a proxy's configuration",
+		Short: "Write the nodes, and the videos that each stores, into HAProxy's configuration",
 		Long: `Write the nodes, and the videos that each stores, into FILE, which is a copy of the
-shipped nginx or HAProxy configuration. Only the lines between "# BEGIN" and "# END"
-change. HAProxy's routes go to FILE.routes. It needs the admin token.
+shipped HAProxy configuration. Only the lines between "# BEGIN" and "# END"
+change. The routes go to FILE.routes. It needs the admin token.
 
 Run it on the proxy's machine, where it resolves the nodes' host names. It prints each
 file that has changed: reload the proxy then. Repeat it after nodes were added, removed
 or readdressed. Outdated routes cost only time, because any node answers for any video.`,
-		Example: `  coralreel routes --region east /etc/nginx/conf.d/coralreel.conf | grep . && nginx -s reload
-  coralreel routes --region east /etc/haproxy/haproxy.cfg | grep . && systemctl reload haproxy`,
+		Example: `  coralreel routes --region east /etc/haproxy/haproxy.cfg | grep . && systemctl reload haproxy`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addTargetFlags(command)
@@ -62,12 +61,16 @@ or readdressed. Outdated routes cost only time, because any node answers for any
 
 type proxyFile struct{ path, content string }
 
-// buildProxyFiles returns the new content of the configuration at path, after that of any file to which it refers.
-func buildProxyFiles(command *cobra.Command, flags *targetFlags, region, path string) (files []proxyFile, err error) {
+// buildProxyFiles returns the new content of the configuration at path, after that of its routes.
+func buildProxyFiles(command *cobra.Command, flags *targetFlags, region, path string) ([]proxyFile, error) {
 	ctx := command.Context()
 	configuration, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
+	}
+	if strings.Contains(string(configuration), "proxy_pass") {
+		return nil, fmt.Errorf("file=%s configures nginx, which now runs in front of HAProxy: "+
+			"install both files as in docs/cdn.md, and run this command on haproxy.cfg", path)
 	}
 	cluster, err := flags.resolve()
 	if err != nil {
@@ -93,18 +96,15 @@ func buildProxyFiles(command *cobra.Command, flags *targetFlags, region, path st
 		return nil, err
 	}
 	router := routing.NewRouter(table, servers.localURLs)
-	blocks := routing.Blocks{Servers: servers.local, OtherRegionServers: servers.remote}
-	if isNginx := strings.Contains(string(configuration), "$coralreel_route"); isNginx {
-		blocks.Routes = router.FormatNginxRoutes(servers.local)
-	} else {
-		blocks.Routes = `setenv CORALREEL_ROUTES "${.FILE}` + haproxyMapSuffix + "\"\n"
-		files = append(files, proxyFile{path + haproxyMapSuffix, router.FormatHAProxyMap(servers.local)})
+	blocks := routing.Blocks{
+		Servers: servers.local, OtherRegionServers: servers.remote,
+		Routes: `setenv CORALREEL_ROUTES "${.FILE}` + haproxyMapSuffix + "\"\n",
 	}
 	content, err := blocks.ReplaceBlocks(string(configuration))
 	if err != nil {
 		return nil, fmt.Errorf("file=%s: %w", path, err)
 	}
-	return append(files, proxyFile{path, content}), nil
+	return []proxyFile{{path + haproxyMapSuffix, router.FormatHAProxyMap(servers.local)}, {path, content}}, nil
 }
 
 func fetchRouteTable(ctx context.Context, endpoints []string) (table routing.Table, err error) {

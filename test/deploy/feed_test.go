@@ -35,13 +35,12 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 	ports := testcluster.New(t, testcluster.Options{}) // It builds the executable and reserves ports.
 	options := devcluster.Options{Executable: ports.NewCommand().Path, RegionRoundTrip: 20 * time.Millisecond}
 	cluster := &routedCluster{Cluster: admintest.Start(t, options), t: t}
-	site := proxySite{t: t, directory: ports.Directory, nodeAddresses: map[string]string{}, allocateAddress: ports.AllocateAddress}
+	site := proxySite{t: t, nodeAddresses: map[string]string{}, allocateAddress: ports.AllocateAddress}
 	for _, node := range cluster.Nodes {
 		site.nodeAddresses[node.Name] = strings.TrimPrefix(node.URL, "http://")
 	}
 	site.writeRoutes = func(path string) { cluster.runCommand("routes", "--region", "east", path) }
-	// On a busy machine, any node may exceed 25 ms.
-	cluster.proxyURLs = map[string]string{"haproxy": site.startPlainHAProxy(), "nginx": site.startPlainNginx("25ms", "400ms")}
+	cluster.proxyURLs = site.startPlainProxies()
 	return cluster
 }
 
@@ -206,8 +205,8 @@ func TestProxiesWaitForASlowLink(t *testing.T) {
 	}
 }
 
-// TestNginxReadsOnlyFromCheckedNodes has slow health checks, so that nginx readmits the hung node during some of them.
-func TestNginxReadsOnlyFromCheckedNodes(t *testing.T) {
+// The node is hung from the start, and the others answer after 100 ms.
+func TestNginxAnswersBurstsBesideAHungNode(t *testing.T) {
 	t.Parallel()
 	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
 	for name := range site.nodeAddresses {
@@ -220,11 +219,11 @@ func TestNginxReadsOnlyFromCheckedNodes(t *testing.T) {
 		t.Cleanup(node.Close)
 		site.nodeAddresses[name] = node.Listener.Addr().String()
 	}
-	proxyURL := site.startPlainNginx("fail_timeout=2s", "fail_timeout=1s", "25ms", "400ms")
+	proxyURL := site.startPlainNginx()
 	var reads errgroup.Group
 	const burstCount, readsPerBurst = 5, 30
 	for index := range burstCount * readsPerBurst {
-		if index%readsPerBurst == 0 { // The checks of a burst span the start of a second.
+		if index%readsPerBurst == 0 {
 			time.Sleep(time.Until(time.Now().Round(time.Second).Add(930 * time.Millisecond)))
 		}
 		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%0104d", index)}) })

@@ -4,7 +4,9 @@ package deploy
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,14 +14,44 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-func (site proxySite) startHAProxy(replacements ...string) (address string) {
-	address = site.allocateAddress()
+// haproxySocketPath is the shipped address of HAProxy behind nginx.
+const haproxySocketPath = "/run/haproxy/coralreel.sock"
+
+func (site proxySite) writeHAProxyConfiguration(replacements ...string) (path string) {
 	// The shipped limit needs more files than a user may open, and a change of the user would clear the parent-death signal.
-	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements,
-		"bind :443", "bind "+address, "abns@${.FILE}", "abns@"+address, "maxconn 104000", "maxconn 450",
+	path = site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements,
+		"abns@${.FILE}", "abns@"+site.allocateAddress(), "maxconn 104000", "maxconn 450",
 		"maxconn 100000", "maxconn 400", "no strict-limits", "zero-warning",
 		"user haproxy\n    group haproxy", "nbthread 2")...)
+	if site.writeRoutes != nil {
+		site.writeRoutes(path)
+	}
+	return path
+}
+
+func (site proxySite) startHAProxy(replacements ...string) (address string) {
+	address = site.allocateAddress()
+	path := site.writeHAProxyConfiguration(append(replacements, "bind :443", "bind "+address)...)
 	return site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
+}
+
+// allocateSocketPath avoids TempDir, whose name can exceed the 107 bytes of a socket's path.
+func (site proxySite) allocateSocketPath() string {
+	directory, err := os.MkdirTemp("", "socket") //nolint:usetesting // See above.
+	testcluster.Require(site.t, err)
+	site.t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	return filepath.Join(directory, "haproxy")
+}
+
+// listSocketReplacements returns the edit that the configuration's comment describes for nginx.
+func listSocketReplacements(socketPath string) []string {
+	return []string{"bind :443", "#", "# bind " + haproxySocketPath, "bind " + socketPath}
+}
+
+func (site proxySite) startHAProxyBehindNginx(replacements ...string) (socketPath string) {
+	socketPath = site.allocateSocketPath()
+	path := site.writeHAProxyConfiguration(append(replacements, listSocketReplacements(socketPath)...)...)
+	return site.startProxy(exec.Command("haproxy", "-db", "-f", path), socketPath)
 }
 
 func startHAProxy(t *testing.T, cluster *testcluster.Cluster) string {

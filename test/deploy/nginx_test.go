@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -27,20 +28,30 @@ http {
 }
 `
 
-func (site proxySite) startNginx(replacements ...string) (address string) {
-	address = site.allocateAddress()
-	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf", append(replacements, "listen 443", "listen "+address)...)
+// newNginxCommand returns an nginx that listens at address, in front of the HAProxy at socketPath.
+func (site proxySite) newNginxCommand(address, socketPath string, replacements ...string) *exec.Cmd {
+	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf",
+		append(replacements, "listen 443", "listen "+address, haproxySocketPath, socketPath)...)
 	manual, err := os.ReadFile(testcluster.GetSourcePath("docs/cdn.md"))
 	testcluster.Require(site.t, err)
 	connectionLimits := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(manual)[1]
-	path := filepath.Join(site.directory, "nginx.conf")
+	directory := filepath.Dir(includePath)
+	path := filepath.Join(directory, "nginx.conf")
 	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, connectionLimits, includePath), 0o600))
-	return site.startProxy(exec.Command("nginx", "-p", site.directory, "-c", path, "-g", "master_process off;"), address)
+	return exec.Command("nginx", "-p", directory, "-c", path)
+}
+
+func (site proxySite) startNginx(socketPath string, replacements ...string) (address string) {
+	address = site.allocateAddress()
+	command := site.newNginxCommand(address, socketPath, replacements...)
+	command.Args = append(command.Args, "-g", "master_process off;")
+	return site.startProxy(command, address)
 }
 
 func startNginx(t *testing.T, cluster *testcluster.Cluster) string {
-	return "https://" + newProxySite(t, cluster).startNginx(
-		"/etc/nginx/videos.pem", cluster.PrivateCA.ServerPath, "/etc/nginx/coralreel-ca.crt", cluster.GetCAPath())
+	site := newProxySite(t, cluster)
+	socketPath := site.startHAProxyBehindNginx("/etc/haproxy/coralreel-ca.crt", cluster.GetCAPath())
+	return "https://" + site.startNginx(socketPath, "/etc/nginx/videos.pem", cluster.PrivateCA.ServerPath)
 }
 
 func TestNginxStreamsAndFailsOver(t *testing.T) {
@@ -55,6 +66,19 @@ func TestNginxStreamsAndFailsOver(t *testing.T) {
 	})
 	checkPreconditions(t, cluster, proxyURL)
 	checkStreamsAndFailover(t, cluster, proxyURL)
+}
+
+// An hourly job of an earlier release still names that file.
+func TestRoutesRefusesAConfigurationOfNginx(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.New(t, testcluster.Options{})
+	const content = "# BEGIN routes\n# END\n# BEGIN region: server {address};\n# END\nproxy_pass https://$coralreel_target;\n"
+	path := filepath.Join(cluster.Directory, "coralreel.conf")
+	testcluster.Require(t, os.WriteFile(path, []byte(content), 0o600))
+	output, err := cluster.NewCommand("routes", "--region", "east", path).CombinedOutput()
+	if actual, _ := os.ReadFile(path); err == nil || !strings.Contains(string(output), "in front of HAProxy") || string(actual) != content {
+		t.Errorf("err=%v output=%q content=%q", err, output, actual)
+	}
 }
 
 // checkPreconditions compares a proxy's answers with a node's, because nginx can evaluate these fields itself.

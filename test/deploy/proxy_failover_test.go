@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -63,6 +62,18 @@ func waitUntilAvoided(t *testing.T, method, url, avoidedPrefix string) {
 	})
 }
 
+// waitUntilReached waits until 40 consecutive uploads to url get expectedAnswer.
+func waitUntilReached(t *testing.T, url, expectedAnswer string) {
+	testcluster.WaitUntil(t, "the uploads get "+expectedAnswer, func() error {
+		for range 40 {
+			if answer := findAnsweringNode(t, http.MethodPost, url, ""); answer != expectedAnswer {
+				return fmt.Errorf("url=%s answer=%s", url, answer)
+			}
+		}
+		return nil
+	})
+}
+
 func TestProxiesSendNoUploadToADrainingNode(t *testing.T) {
 	t.Parallel()
 	for _, drainingPrefix := range []string{"east-1", "east"} {
@@ -83,17 +94,20 @@ func TestProxiesAvoidAnIsolatedNode(t *testing.T) {
 
 func TestProxiesServeFromAnIsolatedRegion(t *testing.T) {
 	t.Parallel()
-	var checkCount atomic.Int64
-	proxyURLs := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if !strings.HasPrefix(nodeName, "east") {
-			<-request.Context().Done()
-		} else if request.URL.Path == "/healthz/regions" {
-			checkCount.Add(1)
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-	}).withMockRoutes().startPlainProxies()
-	waitUntilAtLeast(t, &checkCount, 15)
-	checkNewReads(t, proxyURLs)
+	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
+		var checkCount atomic.Int64
+		site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			if !strings.HasPrefix(nodeName, "east") {
+				<-request.Context().Done()
+			} else if request.URL.Path == "/healthz/regions" {
+				checkCount.Add(1)
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+		proxyURL := startProxy(site.withMockRoutes())
+		waitUntilAtLeast(t, &checkCount, 15)
+		checkNewReads(t, proxyURL)
+	})
 }
 
 func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
@@ -112,13 +126,11 @@ func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
 	}
 }
 
-// checkNewReads reads 30 videos at once through each proxy, from mock nodes that answer with no bytes.
-func checkNewReads(t *testing.T, proxyURLs map[string]string) {
+// checkNewReads reads 30 videos at once from mock nodes that answer with no bytes.
+func checkNewReads(t *testing.T, proxyURL string) {
 	var reads errgroup.Group
-	for _, proxyURL := range proxyURLs {
-		for index := range 30 {
-			reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, 0)}) })
-		}
+	for index := range 30 {
+		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, 0)}) })
 	}
 	testcluster.Require(t, reads.Wait())
 }
@@ -130,7 +142,7 @@ func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
 			<-request.Context().Done()
 		}
 	})
-	checkNewReads(t, map[string]string{"nginx": site.startPlainNginx()})
+	checkNewReads(t, site.startPlainNginx())
 }
 
 func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
@@ -152,11 +164,10 @@ func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
 }
 
-func TestNginxSendsNoUploadToAnIsolatedNode(t *testing.T) {
+func TestProxiesSendNoUploadToAnIsolatedRegion(t *testing.T) {
 	t.Parallel()
-	proxyURL := newNamingSite(t, "east", "/healthz/regions").startPlainNginx("400ms", "20s")
-	if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", ""); strings.HasPrefix(nodeName, "east") {
-		t.Errorf("an upload reached the isolated nodeName=%s", nodeName)
+	for _, proxyURL := range newNamingSite(t, "east", "/healthz/regions").startPlainProxies() {
+		waitUntilAvoided(t, http.MethodPost, proxyURL+"/v1/videos?", "east")
 	}
 }
 
@@ -164,17 +175,14 @@ func TestNginxChecksTheOtherRegionIfItsOwnIsDown(t *testing.T) {
 	t.Parallel()
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
-		if nodeName != "central-1" {
+		if nodeName != "central-1" && strings.HasPrefix(request.URL.Path, "/healthz") {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_, _ = io.WriteString(writer, nodeName+string(body))
 	})
-	proxyURL := site.startPlainNginx("400ms", "20s",
-		"central-0.example.com:7000", site.nodeAddresses["central-0"]+"; server "+site.nodeAddresses["central-1"])
-	for _, path := range slices.Repeat([]string{"/v1/videos", "/v1/upload-urls"}, 10) {
-		if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+path, ""); nodeName != "central-1" {
-			t.Errorf("path=%s reached nodeName=%s, which fails its health check", path, nodeName)
-		}
+	proxyURL := site.withMockRoutes().startPlainNginx()
+	for _, path := range []string{"/v1/videos?", "/v1/upload-urls?"} {
+		waitUntilReached(t, proxyURL+path, "central-1")
 	}
 }
 
@@ -194,10 +202,8 @@ func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
 				writer.WriteHeader(testCase.regionsStatus)
 			}
 			_, _ = io.WriteString(writer, region+request.Method+request.RequestURI+string(body))
-		}).startPlainNginx("400ms", "20s")
-		if actual := findAnsweringNode(t, http.MethodPost, proxyURL+target, ""); actual != testCase.expectedRegion+http.MethodPost+target {
-			t.Errorf("testCase=%+v actual=%q", testCase, actual)
-		}
+		}).startPlainNginx()
+		waitUntilReached(t, proxyURL+target, testCase.expectedRegion+http.MethodPost+target)
 	}
 }
 
@@ -209,7 +215,7 @@ func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, mockVideoPath) {
 			readCount.Add(1)
-			wait.Sleep(request.Context(), 700*time.Millisecond)
+			wait.Sleep(request.Context(), 1500*time.Millisecond)
 		} else if strings.HasPrefix(request.URL.Path, "/healthz") && isOverloaded.Load() {
 			checkCount.Add(1)
 			<-request.Context().Done()
@@ -271,20 +277,22 @@ func TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion(t *testing.T) {
 
 func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
 	t.Parallel()
-	var isHung atomic.Bool
-	var checkCount atomic.Int64
-	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if checkCount.Add(1); strings.HasPrefix(nodeName, "east") {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		} else if isHung.Load() && nodeName == "central-0" {
-			<-request.Context().Done()
-		}
+	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
+		var isHung atomic.Bool
+		var checkCount atomic.Int64
+		site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			if checkCount.Add(1); strings.HasPrefix(nodeName, "east") {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			} else if isHung.Load() && nodeName == "central-0" {
+				<-request.Context().Done()
+			}
+		})
+		proxyURL := startProxy(site.withMockRoutes())
+		waitUntilAtLeast(t, &checkCount, 30)
+		testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
+		isHung.Store(true)
+		checkNewReads(t, proxyURL)
 	})
-	proxyURLs := site.withMockRoutes().startPlainProxies()
-	waitUntilAtLeast(t, &checkCount, 30)
-	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURLs["haproxy"], testcluster.Video{ID: "A"}) })
-	isHung.Store(true)
-	checkNewReads(t, proxyURLs)
 }
 
 // waitUntilAtLeast waits for health checks, because HAProxy removes a server at its first failure until it has passed some.

@@ -4,9 +4,11 @@ package deploy
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -28,15 +30,43 @@ var mockVideoPath = "/v1/videos/" + videoid.GetBucketStart(0, 0).String()
 // routedNodeName stores the video of mockVideoPath, according to withMockRoutes.
 const routedNodeName = "east-1"
 
+type mockHandler func(nodeName string, writer http.ResponseWriter, request *http.Request)
+
+func (handler mockHandler) bindNode(nodeName string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) { handler(nodeName, writer, request) }
+}
+
 // newMockSite returns a site whose nodes answer with serveRequest.
-func newMockSite(t *testing.T, serveRequest func(nodeName string, writer http.ResponseWriter, request *http.Request)) proxySite {
+func newMockSite(t *testing.T, serveRequest mockHandler) proxySite {
 	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
 	for name := range site.nodeAddresses {
-		node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { serveRequest(name, writer, request) }))
+		node := httptest.NewServer(serveRequest.bindNode(name))
 		t.Cleanup(node.Close)
 		site.nodeAddresses[name] = node.Listener.Addr().String()
 	}
 	return site
+}
+
+// newTLSMockSite is newMockSite with TLS. Each handshake calls startHandshake first.
+func newTLSMockSite(t *testing.T, startHandshake func(nodeName string), serveRequest mockHandler) proxySite {
+	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+	for name := range site.nodeAddresses {
+		node := httptest.NewUnstartedServer(serveRequest.bindNode(name))
+		node.Config.ErrorLog = log.New(io.Discard, "", 0)
+		node.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			startHandshake(name)
+			return nil, nil
+		}}
+		node.StartTLS()
+		t.Cleanup(node.Close)
+		site.nodeAddresses[name] = node.Listener.Addr().String()
+	}
+	return site
+}
+
+// startNginxForTLSMocks returns the URL of an nginx whose HAProxy accepts the certificates of newTLSMockSite.
+func (site proxySite) startNginxForTLSMocks() (url string) {
+	return "http://" + site.startNginx(site.startHAProxyBehindNginx("verify required", "verify none #"), " ssl http2", "", " ssl_certificate", " #")
 }
 
 // withMockRoutes returns a site whose configurations come from `coralreel routes`.

@@ -4,7 +4,6 @@ package deploy
 
 import (
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,33 +27,30 @@ func (counter *connectionCounter) recordRequest(nodeName string, request *http.R
 func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 	t.Parallel()
 	const readCount = 60
+	var receivedCount atomic.Int64
 	var connections connectionCounter
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == mockVideoPath && strings.HasPrefix(nodeName, "east") {
-			writer.Header().Set("Refusal-Cause", request.URL.RawQuery)
+		if request.URL.Path == mockVideoPath {
+			writer.Header().Set("Refusal-Cause", "cores")
+			writer.Header().Set("Cache-Control", "no-store")
 			writer.Header().Set("Retry-After", "2")
 			writer.WriteHeader(http.StatusServiceUnavailable)
-			if request.Header.Get("Empty-Refusal") == "" {
-				_, _ = writer.Write([]byte("{}"))
-			}
+			_, _ = writer.Write([]byte("{}"))
+			receivedCount.Add(1)
 			connections.recordRequest(nodeName, request)
 		}
 	}).withMockRoutes()
-	proxyURL := site.startPlainNginx("25ms", "20s")
+	proxyURL := site.startPlainNginx()
 	for range readCount {
-		response, _ := fetchTarget(t, proxyURL, mockVideoPath+"?cores", http.Header{})
+		response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
 		header := response.Header
 		if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
 			header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
 			t.Fatalf("expected the node's refusal: status=%d header=%v", response.StatusCode, header)
 		}
 	}
-	if count := connections.count.Load(); count > readCount/2 {
-		t.Errorf("connectionCount=%d for readCount=%d", count, readCount)
-	}
-	response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
-	if response.StatusCode != http.StatusOK {
-		t.Errorf("status=%d after a 503 without a cause, expected the other region's 200", response.StatusCode)
+	if count := connections.count.Load(); count > readCount/2 || receivedCount.Load() != readCount {
+		t.Errorf("connectionCount=%d receivedCount=%d readCount=%d", count, receivedCount.Load(), readCount)
 	}
 }
 

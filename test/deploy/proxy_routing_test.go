@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -38,12 +39,8 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 			<-t.Context().Done()
 		}
 	}).withMockRoutes()
-	// The limits of the rate and the delay would spread these reads too.
-	for name, proxyURL := range map[string]string{
-		"haproxy": site.startPlainHAProxy("add(50)", "add(5000)", "gt 20\n", "gt 20000\n"),
-		"nginx":   site.startPlainNginx("burst=100", "burst=5000", "25ms", "20s"),
-	} {
-		nodeNames := make(chan string)
+	for name, proxyURL := range site.startPlainProxies() {
+		nodeNames := make(chan string, viewerCount)
 		for range viewerCount {
 			go func() {
 				response, err := http.Get(proxyURL + mockVideoPath + "?paused")
@@ -55,12 +52,14 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 				nodeNames <- response.Header.Get("Node-Name")
 				<-t.Context().Done()
 			}()
+			time.Sleep(20 * time.Millisecond) // A higher rate would spread the reads too.
 		}
 		transferCounts := map[string]int{}
 		for range viewerCount {
 			transferCounts[<-nodeNames]++
 		}
-		if transferCounts[""] > 0 || transferCounts[routedNodeName] > viewerCount*3/4 {
+		// A late node's reads go to its successor east-2, so only the spread reaches east-0.
+		if transferCounts[""] > 0 || transferCounts[routedNodeName] > viewerCount*3/4 || transferCounts["east-0"] == 0 {
 			t.Errorf("proxy=%s transferCounts=%v", name, transferCounts)
 		}
 	}
@@ -68,63 +67,82 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 
 func TestProxiesSpreadFrequentReadsOfAVideo(t *testing.T) {
 	t.Parallel()
-	site := newNamingSite(t, "none", "").withMockRoutes()
-	// Lower rates suit a busy machine, whose delays must not spread the reads instead.
-	for name, proxyURL := range map[string]string{
-		"haproxy": site.startPlainHAProxy("add(50)", "add(2)", "gt 20\n", "gt 20000\n"),
-		"nginx":   site.startPlainNginx("50r/s", "1r/s", "25ms", "20s"),
-	} {
-		readCounts := map[string]int{}
-		for range 300 {
-			readCounts[findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, "")]++
-		}
-		if readCounts["east-0"] == 0 || readCounts["east-2"] == 0 {
-			t.Errorf("proxy=%s readCounts=%v", name, readCounts)
-		}
+	const readCount = 300
+	for name, proxyURL := range newNamingSite(t, "none", "").withMockRoutes().startPlainProxies() {
+		// A busy machine may stay below the rate. A late node's reads go to its successor east-2, not to east-0.
+		testcluster.WaitUntil(t, name+" spreads a tenth of the reads to each node", func() error {
+			readCounts := map[string]int{}
+			for range readCount {
+				readCounts[findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, "")]++
+			}
+			if min(readCounts["east-0"], readCounts["east-2"]) < readCount/10 {
+				return fmt.Errorf("readCounts=%v", readCounts)
+			}
+			return nil
+		})
 	}
 }
 
-// Every slower way to notice the hung node takes an hour here.
+const hotReadLimit = 50 * time.Millisecond
+
+// The first read finds the node hung. TestHAProxyHotReadsStayFastWithAHungNode judges that one.
 func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
 	t.Parallel()
-	var isHung atomic.Bool
-	nodeNames := make(chan string, 1) // of the node that has received a read
-	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if isHung.Load() && nodeName == routedNodeName {
-			if request.URL.Path == mockVideoPath {
-				nodeNames <- nodeName
-			}
-			<-t.Context().Done()
+	var hang sync.RWMutex // The routed node hangs while it is locked.
+	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, _ *http.Request) {
+		if nodeName == routedNodeName {
+			hang.RLock()
+			defer hang.RUnlock()
 		}
 		_, _ = io.WriteString(writer, nodeName)
 	}).withMockRoutes()
-	haproxyURL := site.startPlainHAProxy("inspect-delay 500ms", "inspect-delay 1h", "timeout server 1s", "timeout server 1h",
-		"timeout check 1500ms", "timeout check 1h")
-	nginxURL := site.startPlainNginx("400ms", "1h")
-	waitUntilRouted(t, haproxyURL)
-	waitUntilRouted(t, nginxURL)
-	isHung.Store(true)
-	// The first read finds the node hung. On a busy machine the successor can be late too, and then any node may get one.
-	for proxyURL, expectedNames := range map[string][]string{haproxyURL: {"east-2"}, nginxURL: {"east-0", "east-2"}} {
-		testcluster.WaitUntil(t, "10 consecutive reads avoid the hung node", func() error {
-			for range 10 {
-				go func() {
-					if body, err := fetchBody(proxyURL + mockVideoPath); err == nil && t.Context().Err() == nil {
-						nodeNames <- string(body)
-					}
-				}()
-				select {
-				case nodeName := <-nodeNames:
-					if !slices.Contains(expectedNames, nodeName) {
-						return fmt.Errorf("nodeName=%s expectedNames=%q", nodeName, expectedNames)
-					}
-				case <-time.After(5 * time.Second):
-					return errors.New("a read has reached no node")
+	for name, proxyURL := range site.startPlainProxies() {
+		// A busy machine can delay any read, so each attempt is a new hang, and all of its reads count.
+		testcluster.WaitUntil(t, name+" answers 10 reads within the limit", func() error {
+			waitUntilRouted(t, proxyURL)
+			hang.Lock()
+			defer hang.Unlock()
+			go func() { _, _ = fetchBody(proxyURL + mockVideoPath) }()
+			time.Sleep(hotReadLimit / 2)
+			for index := range 10 {
+				response, err := (&http.Client{Timeout: hotReadLimit}).Get(proxyURL + mockVideoPath)
+				if err != nil {
+					return fmt.Errorf("index=%d: %w", index, err)
+				}
+				if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
+					t.Fatalf("status=%d, expected 200", response.StatusCode)
 				}
 			}
 			return nil
 		})
 	}
+}
+
+// HAProxy cannot hedge: see journal/bugs/proxies/haproxy-hot-latency.md.
+func TestHAProxyHotReadsStayFastWithAHungNode(t *testing.T) {
+	t.Parallel()
+	var isHung atomic.Bool
+	var hungNode atomic.Value
+	proxyURL := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		if isHung.Load() && request.URL.Path == mockVideoPath {
+			hungNode.CompareAndSwap(nil, nodeName)
+		}
+		if hungNode.Load() == nodeName {
+			<-request.Context().Done()
+		}
+	}).withMockRoutes().startPlainHAProxy()
+	var violation error
+	for index := range 40 {
+		isHung.Store(index >= 30)
+		startTime := time.Now()
+		_, err := fetchBody(proxyURL + mockVideoPath)
+		if duration := time.Since(startTime); isHung.Load() && duration > hotReadLimit {
+			violation = errors.Join(err, fmt.Errorf("a hot read took duration=%s", duration))
+			break
+		}
+		testcluster.Require(t, err)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // Each new connection to a node costs a TLS handshake.
@@ -147,7 +165,7 @@ func TestProxiesReuseConnectionsForHealthChecks(t *testing.T) {
 			t.Errorf("proxy=%s: connectionCount=%d for checkCount=%d", name, count, minCheckCount)
 		}
 	}
-	nginxURL := site.startPlainNginx("25ms", "20s")
+	nginxURL := site.startPlainNginx()
 	for index := range minCheckCount {
 		findAnsweringNode(t, http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", nginxURL, index), "")
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,22 +24,21 @@ import (
 // proxySite is the environment of a proxy.
 type proxySite struct {
 	t               *testing.T
-	directory       string
 	nodeAddresses   map[string]string // by name
 	allocateAddress func() string
-	// writeRoutes runs `coralreel routes` on a configuration. If it is nil, the proxies have the shipped servers.
+	// writeRoutes runs `coralreel routes` on HAProxy's configuration. If it is nil, that has the shipped servers.
 	writeRoutes func(path string)
 }
 
 func newProxySite(t *testing.T, cluster *testcluster.Cluster) proxySite {
-	site := proxySite{t: t, directory: cluster.Directory, nodeAddresses: map[string]string{}, allocateAddress: cluster.AllocateAddress}
+	site := proxySite{t: t, nodeAddresses: map[string]string{}, allocateAddress: cluster.AllocateAddress}
 	for _, node := range cluster.Nodes {
 		site.nodeAddresses[node.Name] = node.Address
 	}
 	return site
 }
 
-// adaptConfiguration writes a file of deploy/ to the site's directory, with the addresses of the
+// adaptConfiguration writes a file of deploy/ to a new directory, with the addresses of the
 // running nodes and with each old string of replacements changed to the new one that follows it.
 func (site proxySite) adaptConfiguration(sourcePath string, replacements ...string) string {
 	t := site.t
@@ -56,29 +56,37 @@ func (site proxySite) adaptConfiguration(sourcePath string, replacements ...stri
 	if strings.Contains(adapted, "example.com") {
 		t.Fatalf("%s names a host that is not a node of the test", sourcePath)
 	}
-	path := filepath.Join(site.directory, filepath.Base(sourcePath))
+	path := filepath.Join(t.TempDir(), filepath.Base(sourcePath))
 	testcluster.Require(t, os.WriteFile(path, []byte(adapted), 0o600))
-	if site.writeRoutes != nil {
-		site.writeRoutes(path)
-	}
 	return path
 }
 
-// startPlainProxies returns the URLs of both proxies, by name.
+// startPlainProxies returns the URLs of an HAProxy, and of an nginx in front of another one, by name.
 func (site proxySite) startPlainProxies() map[string]string {
 	return map[string]string{"haproxy": site.startPlainHAProxy(), "nginx": site.startPlainNginx()}
+}
+
+// runForEachProxy runs test in parallel, for tests whose nodes must serve only one proxy.
+func runForEachProxy(t *testing.T, test func(t *testing.T, startProxy func(proxySite, ...string) (url string))) {
+	for name, startProxy := range map[string]func(proxySite, ...string) string{"haproxy": proxySite.startPlainHAProxy, "nginx": proxySite.startPlainNginx} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, startProxy)
+		})
+	}
 }
 
 func (site proxySite) startPlainHAProxy(replacements ...string) (url string) {
 	return "http://" + site.startHAProxy(append(replacements, " ssl crt", " #", "default-server ssl", "#")...)
 }
 
-func (site proxySite) startPlainNginx(replacements ...string) (url string) {
-	return "http://" + site.startNginx(append(replacements,
-		"https://", "http://", " ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#")...)
+// startPlainNginx applies haproxyReplacements to the HAProxy behind nginx.
+func (site proxySite) startPlainNginx(haproxyReplacements ...string) (url string) {
+	socketPath := site.startHAProxyBehindNginx(append(haproxyReplacements, "default-server ssl", "#")...)
+	return "http://" + site.startNginx(socketPath, " ssl http2", "", " ssl_certificate", " #")
 }
 
-// startProxy runs command until the test ends, and returns address once it listens.
+// startProxy runs command until the test ends, and returns address, which is HOST:PORT or the path of a socket, once it listens.
 func (site proxySite) startProxy(command *exec.Cmd, address string) string {
 	t := site.t
 	logPath := filepath.Join(t.TempDir(), "proxy.log")
@@ -90,7 +98,17 @@ func (site proxySite) startProxy(command *exec.Cmd, address string) string {
 			t.Logf("log of %s:\n%s", command.Path, log)
 		}
 	})
-	testcluster.WaitUntil(t, command.Path+" listens", func() error { return testcluster.CheckListening(address) })
+	testcluster.WaitUntil(t, command.Path+" listens", func() error {
+		network := "tcp"
+		if filepath.IsAbs(address) {
+			network = "unix"
+		}
+		connection, err := net.Dial(network, address)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
 	return address
 }
 

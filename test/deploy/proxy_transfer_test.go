@@ -29,7 +29,7 @@ func TestProxiesEndNoTruncatedStreamWithoutAReset(t *testing.T) {
 	defer client.CloseIdleConnections()
 	for name, address := range map[string]string{
 		"haproxy": site.startHAProxy("/etc/haproxy/videos.pem", ca.ServerPath, "default-server ssl", "#"),
-		"nginx":   site.startNginx("/etc/nginx/videos.pem", ca.ServerPath, "https://", "http://", "proxy_ssl_", "#"),
+		"nginx":   site.startNginx(site.startHAProxyBehindNginx("default-server ssl", "#"), "/etc/nginx/videos.pem", ca.ServerPath),
 	} {
 		for range 10 {
 			response, err := client.Get("https://" + address + mockVideoPath)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"unicode"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -13,8 +12,6 @@ const (
 	// prefixLength is the number of characters of an ID that hold its version, its group and two bits of its bucket.
 	prefixLength     = 7
 	prefixesPerGroup = 4
-	// variablePrefixStart is the index of the first character that differs among the first 65,536 groups.
-	variablePrefixStart = 4
 	// haproxyRandomRange is the argument of rand in deploy/haproxy/haproxy.cfg.
 	haproxyRandomRange = 4096
 )
@@ -52,34 +49,4 @@ func (router Router) FormatHAProxyMap(servers []Server) string {
 		fmt.Fprintf(&text, "%s/next %s\n", server.Name, servers[(index+1)%len(servers)].Name)
 	}
 	return text.String()
-}
-
-// FormatNginxRoutes returns the routes block of deploy/nginx/coralreel.conf. servers are the router's endpoints.
-func (router Router) FormatNginxRoutes(servers []Server) string {
-	var text strings.Builder
-	text.WriteString("# nginx counts failures only in an upstream of several servers, so each has an unused one.\n")
-	for _, server := range servers {
-		fmt.Fprintf(&text, "upstream coralreel_node_%s { zone coralreel_nodes; ", server.Name)
-		fmt.Fprintf(&text, "server %s fail_timeout=2s; server %[1]s down; keepalive 64; }\n", server.Address)
-	}
-	text.WriteString("# A map ignores letter case, so its key also has a 1 for each capital letter that varies.\n")
-	fmt.Fprintf(&text, "map $coralreel_video $coralreel_prefix { \"~^(?<coralreel_match>.{%d})\" $coralreel_match; }\n", prefixLength)
-	key := "$coralreel_prefix"
-	for index := variablePrefixStart; index < prefixLength; index++ {
-		fmt.Fprintf(&text, "map $coralreel_video $coralreel_case%d { \"~^.{%[1]d}[A-Z]\" 1; default 0; }\n", index)
-		key += fmt.Sprintf("$coralreel_case%d", index)
-	}
-	fmt.Fprintf(&text, "map %s $coralreel_route {\n    default coralreel;\n", key)
-	for prefix, index := range router.iteratePrefixes() {
-		caseFlags := strings.Map(encodeCase, prefix[variablePrefixStart:])
-		fmt.Fprintf(&text, "    %s%s coralreel_node_%s;\n", prefix, caseFlags, servers[index].Name)
-	}
-	return text.String() + "}\n"
-}
-
-func encodeCase(character rune) rune {
-	if unicode.IsUpper(character) {
-		return '1'
-	}
-	return '0'
 }

@@ -42,14 +42,6 @@ func TestClientAndProxiesChooseTheSamePrimary(t *testing.T) {
 	if len(chosenNames) != len(servers)-1 {
 		t.Errorf("chosenCount=%d serverCount=%d", len(chosenNames), len(servers))
 	}
-	isKeyUsed := map[string]bool{}
-	for line := range strings.Lines(strings.ToLower(router.FormatNginxRoutes(servers))) {
-		key := strings.Fields(line)[0]
-		if strings.HasPrefix(line, " ") && isKeyUsed[key] {
-			t.Fatalf("nginx would refuse the repeated key=%s", key)
-		}
-		isKeyUsed[key] = true
-	}
 }
 
 func FuzzRouterStaysWithinItsEndpoints(f *testing.F) {
