@@ -116,7 +116,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	tracker := freshness.NewTracker()
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Freshness: tracker, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge: func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
+		Purge: func(id videoid.ID) { node.resolver.DropRebuilt(id); node.PurgeVideo(id) },
 		OnGap: func() { node.repairer.RequestSync() },
 	})
 	var err error

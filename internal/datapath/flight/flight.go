@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -24,6 +25,7 @@ type flight struct {
 	next                               *flight // Of the same video.
 	waiters                            []*Waiter
 	isInTable, isReadAhead, isFinished bool
+	isPurged                           bool
 	readEnd                            int // No chunk from this index on has been read.
 	retention                          *list.Element
 	usedAt                             time.Time
@@ -94,7 +96,26 @@ func (flight *flight) HandleAnswer(loop *eventloop.Loop, answer *fetch.Answer) {
 
 // RunOffLoop implements eventloop.Job.
 func (job *cacheJob) RunOffLoop() {
-	job.table.options.AddToCache(job.goal.Request.Range, job.answer.Span)
+	(*flight)(job).addToCache(job.goal.Request.Range, job.answer.Span)
+}
+
+// addToCache leaves nothing in the cache if the flight's video is purged.
+func (flight *flight) addToCache(chunkRange wire.ChunkRange, span localstore.Span) {
+	table := flight.table
+	table.mutex.Lock()
+	isInTable := flight.isInTable
+	table.mutex.Unlock()
+	if !isInTable {
+		return
+	}
+	table.options.AddToCache(chunkRange, span)
+	table.mutex.Lock()
+	isPurged := flight.isPurged
+	table.mutex.Unlock()
+	// A purge removes the flights and then the cached chunks, so it may have missed those that were added above.
+	if isPurged {
+		table.options.RemoveFromCache(chunkRange.ID)
+	}
 }
 
 // RunOnLoop implements eventloop.Job.

@@ -68,15 +68,10 @@ func (job *evictionJob) RunOffLoop() {
 	table := evicted.table
 	span := evicted.answer.Span
 	span.Chunks = span.Chunks[job.unread.First-evicted.getRange().First:]
-	table.options.AddToCache(job.unread, span)
+	evicted.addToCache(job.unread, span)
 	table.mutex.Lock()
-	wasPurged := !evicted.isInTable
+	defer table.mutex.Unlock()
 	table.removeFlightLocked(evicted)
-	table.mutex.Unlock()
-	// A purge removes the flights and then the cached chunks, so it may have missed those that were added above.
-	if wasPurged {
-		table.options.RemoveFromCache(job.unread.ID)
-	}
 }
 
 // RunOnLoop implements eventloop.Job.

@@ -223,7 +223,8 @@ func (table *Table) HasChunk(id videoid.ID, index int) bool {
 	return table.findFlightLocked(id, index) != nil
 }
 
-// RemoveVideo removes the flights of a video. A running one still answers its waiters, but is not retained.
+// RemoveVideo removes the flights of a video. A running one still answers its waiters, but is neither retained
+// nor cached.
 func (table *Table) RemoveVideo(id videoid.ID) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -245,6 +246,7 @@ func (table *Table) removeVideoLocked(id videoid.ID) {
 			table.endRetentionLocked(removed)
 			removed.answer.Release()
 		}
+		removed.isPurged = true
 		table.removeFlightLocked(removed)
 	}
 }

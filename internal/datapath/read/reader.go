@@ -16,6 +16,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,9 @@ import (
 
 // extraBudgetBytes bounds the chunks that all streams hold besides those of fetch.Reservation. No stream waits for it.
 const extraBudgetBytes = 64 << 20
+
+// purgeCounterCount makes it rare that a suspended stream skips the cache because of another video's purge.
+const purgeCounterCount = 1024
 
 // Options are the dependencies of a Reader.
 type Options struct {
@@ -58,6 +62,7 @@ type Reader struct {
 	flights     *flight.Table
 	buffers     buffer.Pool
 	extraBudget *semaphore.Weighted
+	purgeCounts [purgeCounterCount]atomic.Uint32 // By the hash of the video.
 }
 
 // NewReader returns a Reader that works until ctx ends.
@@ -66,9 +71,21 @@ func NewReader(ctx context.Context, options Options) *Reader {
 	reader.loopReads.New = func() any { return new(loopRead) }
 	reader.flights = flight.NewTable(ctx, flight.Options{
 		Loops: options.Network.GetLoops(), Fetcher: options.Fetcher,
-		AcceptAnswer: reader.isWorthCaching, AddToCache: reader.addToCache,
+		AcceptAnswer: reader.isWorthCaching, AddToCache: reader.addToCache, RemoveFromCache: options.Cache.Remove,
 	})
 	return reader
+}
+
+// PurgeVideo removes a deleted video from the cache, and keeps the flights and streams in progress from adding it again.
+// Those can outlast the time for which CheckServable knows of the deletion.
+func (reader *Reader) PurgeVideo(id videoid.ID) {
+	reader.getPurgeCounter(id).Add(1)
+	reader.flights.RemoveVideo(id)
+	reader.Cache.Remove(id)
+}
+
+func (reader *Reader) getPurgeCounter(id videoid.ID) *atomic.Uint32 {
+	return &reader.purgeCounts[id.GetHash()%purgeCounterCount]
 }
 
 // CheckVideo returns nil if the video is readable: it is cached whole, or a replica or enough fragments answer from

@@ -32,6 +32,7 @@ type stream struct {
 	waiter     flight.Waiter // Its span is the current range.
 	firstChunk int           // Of the current range.
 	index      int           // The chunk of the current range that was read last.
+	purgeCount uint32        // Of the video, before the fetch of the current range.
 	extraBytes int64         // The stream's share of the reader's extraBudget.
 }
 
@@ -188,6 +189,7 @@ func (stream *stream) prepareFlight(index int) fetch.Goal {
 		chunkRange.Count += extraCount
 	}
 	stream.firstChunk = index
+	stream.purgeCount = stream.reader.getPurgeCounter(stream.id).Load()
 	stream.waiter.End = index + rangeChunks
 	return stream.createGoal(chunkRange)
 }
@@ -250,10 +252,14 @@ func (stream *stream) isPastDeadline() bool {
 
 // Suspend leaves what a stalled client has yet to take of the current range to the cache.
 func (stream *stream) Suspend() {
-	if stream.hasChunk(stream.index) {
+	purges := stream.reader.getPurgeCounter(stream.id)
+	if stream.hasChunk(stream.index) && purges.Load() == stream.purgeCount {
 		unsent := stream.waiter.Span
 		unsent.Chunks = unsent.Chunks[stream.index-stream.firstChunk:]
 		stream.reader.addToCache(wire.ChunkRange{ID: stream.id, First: stream.index, Count: len(unsent.Chunks)}, unsent)
+		if purges.Load() != stream.purgeCount {
+			stream.reader.Cache.Remove(stream.id)
+		}
 	}
 	stream.Close()
 }
