@@ -75,7 +75,7 @@ The simulation shows the effect. Stopping one real process for 20 ms in every 40
 
 ## A panic in a fetch
 
-It ends the node. A loop's flights, batches and connections are shared, and a half-changed one could block a chunk or send a freed buffer, whereas the cluster tolerates a restart.
+It ended the node, [until 0.6.0](bugs/reads/panic-in-fetch-ended-node.md). A loop's flights, batches and connections are shared, and a half-changed one could block a chunk or send a freed buffer, whereas the cluster tolerates a restart.
 The start of a small read still ran inside its HTTP handler, which recovers, so a panic there would have [left a flight that never ends](bugs/reads/panic-leaked-flight-and-window.md). It is now a task of its own.
 
 ## No gain, or not built

@@ -12,6 +12,7 @@ import (
 
 // inspection is the job that checks whether a video is absent.
 type inspection struct {
+	fetcher  *Fetcher
 	fetch    *Fetch // nil once the fetch has ended.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -23,7 +24,7 @@ type inspection struct {
 // RunOffLoop implements eventloop.Job.
 func (job *inspection) RunOffLoop() {
 	defer job.cancel()
-	job.isAbsent = isAbsent(job.ctx, job.view, job.id)
+	job.fetcher.runRecovering(func() { job.isAbsent = isAbsent(job.ctx, job.view, job.id) }) // A panic proves no absence.
 }
 
 // RunOnLoop implements eventloop.Job.

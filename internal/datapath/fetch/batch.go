@@ -111,13 +111,15 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 			results = response.Results[index*rangeCount:][:rangeCount]
 			fetch.machine.recordDiskTime(response.DiskTime)
 		}
-		if needsAdvance := fetch.machine.applyShards(now, ended.tag, ranges, results); !needsAdvance {
-			continue
-		}
-		if isAnswered {
-			fetch.addPeerTrace(response.Trace)
-		}
-		fetch.finishStep()
+		fetch.runEventStep(func() {
+			if needsAdvance := fetch.machine.applyShards(now, ended.tag, ranges, results); !needsAdvance {
+				return
+			}
+			if isAnswered {
+				fetch.addPeerTrace(response.Trace)
+			}
+			fetch.advanceMachine()
+		})
 	}
 	if isAnswered {
 		response.Release()

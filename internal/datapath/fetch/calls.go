@@ -108,11 +108,13 @@ func (ended *chunkCall) HandleReply(loop *eventloop.Loop, _ int) {
 	}
 	if fetch := ended.fetch; fetch != nil {
 		fetch.removeCall(&ended.call, now)
-		if callErr == nil {
-			fetch.addPeerTrace(response.Trace)
-		}
-		fetch.machine.applyChunks(now, ended.tag, response, callErr)
-		fetch.finishStep()
+		fetch.runEventStep(func() {
+			if callErr == nil {
+				fetch.addPeerTrace(response.Trace)
+			}
+			fetch.machine.applyChunks(now, ended.tag, response, callErr)
+			fetch.advanceMachine()
+		})
 	}
 	if callErr == nil {
 		response.Release()

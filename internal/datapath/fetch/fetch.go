@@ -32,6 +32,8 @@ type Fetch struct {
 	// Calls, inspections and memory waits are detached when the machine ends. The answer waits for these two.
 	isVerifying, isTicketQueued bool
 	isCanceled                  bool
+	// hasJobPanicked belongs to the verification job. A fetch that has panicked is never pooled.
+	hasPanicked, hasJobPanicked bool
 
 	calls          []*call // The outstanding calls of the current state.
 	abandonedCalls []*call // To be canceled at the end of this step.
@@ -58,12 +60,14 @@ func (fetch *Fetch) AddWaiter(priority wire.Priority, isHot bool) {
 	if fetch.machine.state == stateDone {
 		return
 	}
-	previousRefreshAt := fetch.machine.refreshAt
-	fetch.machine.addWaiter(fetch.loop.GetTime(), priority, isHot)
-	fetch.raiseTicket()
-	if fetch.machine.refreshAt != previousRefreshAt && !fetch.isVerifying {
-		fetch.loop.SetTimer(&fetch.timer, fetch.loop.GetTime())
-	}
+	fetch.runCallerStep(func() {
+		previousRefreshAt := fetch.machine.refreshAt
+		fetch.machine.addWaiter(fetch.loop.GetTime(), priority, isHot)
+		fetch.raiseTicket()
+		if fetch.machine.refreshAt != previousRefreshAt && !fetch.isVerifying {
+			fetch.loop.SetTimer(&fetch.timer, fetch.loop.GetTime())
+		}
+	})
 }
 
 // CancelFetch implements Handle.
@@ -72,13 +76,11 @@ func (fetch *Fetch) CancelFetch() {
 		return
 	}
 	fetch.isCanceled = true
-	if fetch.advanceMachine() {
-		fetch.loop.Post((*answerTask)(fetch))
-	}
+	fetch.runCallerStep(fetch.advanceMachine)
 }
 
-// advanceMachine follows each input of the machine, and reports whether the answer is due.
-func (fetch *Fetch) advanceMachine() (isAnswerDue bool) {
+// advanceMachine follows each input of the machine, in the same step.
+func (fetch *Fetch) advanceMachine() {
 	machine := &fetch.machine
 	now := fetch.loop.GetTime()
 	if fetch.isCanceled && !fetch.isVerifying && machine.state != stateDone {
@@ -97,12 +99,18 @@ func (fetch *Fetch) advanceMachine() (isAnswerDue bool) {
 		phase = readtrace.PhaseDecode
 	}
 	machine.answer.Trace.EnterPhase(phase, now)
-	return machine.state == stateDone && !fetch.isTicketQueued
 }
 
-// finishStep ends a completion or a timer, from which the receiver may be called directly.
-func (fetch *Fetch) finishStep() {
-	if fetch.advanceMachine() {
+// runCallerStep is runStep for a method of Fetcher or Handle, inside which the receiver must not be called.
+func (fetch *Fetch) runCallerStep(step func()) {
+	if fetch.runStep(step) {
+		fetch.loop.Post((*answerTask)(fetch))
+	}
+}
+
+// runEventStep is runStep for a completion or a timer, from which the receiver may be called directly.
+func (fetch *Fetch) runEventStep(step func()) {
+	if fetch.runStep(step) {
 		fetch.deliverAnswer()
 	}
 }
@@ -131,11 +139,16 @@ func (fetch *Fetch) deliverAnswer() {
 	clear(answer.Span.Owners)
 	fetch.loop = nil
 	fetch.receiver = nil
-	fetch.fetcher.fetches.Put(fetch)
+	if !fetch.hasPanicked {
+		fetch.fetcher.fetches.Put(fetch)
+	}
 }
 
 // RunOnLoop implements eventloop.Task.
-func (task *timerTask) RunOnLoop(*eventloop.Loop) { (*Fetch)(task).finishStep() }
+func (task *timerTask) RunOnLoop(*eventloop.Loop) {
+	fetch := (*Fetch)(task)
+	fetch.runEventStep(fetch.advanceMachine)
+}
 
 // RunOnLoop implements eventloop.Task.
 func (task *answerTask) RunOnLoop(*eventloop.Loop) { (*Fetch)(task).deliverAnswer() }
@@ -188,7 +201,7 @@ func (fetch *Fetch) GetResolverHealth(node clustermap.NodeIndex) health.State {
 
 // StartInspection implements driver.
 func (fetch *Fetch) StartInspection() {
-	job := &inspection{fetch: fetch, view: fetch.View, id: fetch.machine.goal.Request.Range.ID}
+	job := &inspection{fetcher: fetch.fetcher, fetch: fetch, view: fetch.View, id: fetch.machine.goal.Request.Range.ID}
 	job.ctx, job.cancel = context.WithCancel(fetch.fetcher.ctx)
 	fetch.inspection = job
 	fetch.loop.StartJob(job, eventloop.JobLong)
@@ -197,8 +210,10 @@ func (fetch *Fetch) StartInspection() {
 func (fetch *Fetch) handleInspection(isAbsent bool) {
 	fetch.inspection = nil
 	if fetch.machine.state != stateDone {
-		fetch.machine.applyInspection(fetch.loop.GetTime(), isAbsent)
-		fetch.finishStep()
+		fetch.runEventStep(func() {
+			fetch.machine.applyInspection(fetch.loop.GetTime(), isAbsent)
+			fetch.advanceMachine()
+		})
 	}
 }
 
@@ -210,13 +225,19 @@ func (fetch *Fetch) StartVerification() {
 }
 
 // RunOffLoop implements eventloop.Job.
-func (job *verificationJob) RunOffLoop() { job.machine.verifyBytes(&job.fetcher.buffers) }
+func (job *verificationJob) RunOffLoop() {
+	job.hasJobPanicked = job.fetcher.runRecovering(func() { job.machine.verifyBytes(&job.fetcher.buffers) })
+}
 
 // RunOnLoop implements eventloop.Job.
 func (job *verificationJob) RunOnLoop(loop *eventloop.Loop) {
-	job.isVerifying = false
-	job.machine.applyVerification(loop.GetTime())
-	(*Fetch)(job).finishStep()
+	fetch := (*Fetch)(job)
+	fetch.isVerifying = false
+	fetch.hasPanicked = fetch.hasPanicked || fetch.hasJobPanicked
+	fetch.runEventStep(func() {
+		fetch.machine.applyVerification(loop.GetTime())
+		fetch.advanceMachine()
+	})
 }
 
 // ReportWrongReplica implements driver. Unless a gateway asks, a holder verifies its replica itself, and discards it if

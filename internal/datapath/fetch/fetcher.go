@@ -88,9 +88,9 @@ func (fetcher *Fetcher) StartFetch(loop *eventloop.Loop, goal *Goal, receiver Re
 	fetch.loop = loop
 	fetch.receiver = receiver
 	fetch.isCanceled = false
-	fetch.machine.resetGoal(loop.GetTime(), goal)
-	if fetch.advanceMachine() {
-		loop.Post((*answerTask)(fetch))
-	}
+	fetch.runCallerStep(func() {
+		fetch.machine.resetGoal(loop.GetTime(), goal)
+		fetch.advanceMachine()
+	})
 	return fetch
 }

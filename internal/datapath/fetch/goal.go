@@ -19,6 +19,7 @@
 //   - An answer has only bytes that this node has verified against their ID.
 //   - A resolver sends only requests that are answered from a disk, so no two nodes wait on each other.
 //   - An answer has the lowest generation of its sources, and none later than that in which its round began.
+//   - A panic fails only its own fetch (panic.go).
 package fetch
 
 import (

@@ -25,13 +25,15 @@ func (task *ticketTask) RunOnLoop(loop *eventloop.Loop) {
 	fetch := (*Fetch)(task)
 	fetch.isTicketQueued = false
 	fetch.grantedAt = loop.GetTime()
-	if machine := &fetch.machine; machine.state != stateDone {
-		machine.applyGrant(loop.GetTime(), fetch.ticket.Err)
-		if machine.state == stateDone && !machine.isBackground() && machine.goal.Request.Range.Count > 0 {
-			fetch.fetcher.shedCount.Inc()
+	fetch.runEventStep(func() {
+		if machine := &fetch.machine; machine.state != stateDone {
+			machine.applyGrant(loop.GetTime(), fetch.ticket.Err)
+			if machine.state == stateDone && !machine.isBackground() && machine.goal.Request.Range.Count > 0 {
+				fetch.fetcher.shedCount.Inc()
+			}
 		}
-	}
-	fetch.finishStep()
+		fetch.advanceMachine()
+	})
 }
 
 func (fetch *Fetch) raiseTicket() {
@@ -74,8 +76,10 @@ func (fetch *Fetch) handleMemoryGrant(reservation Reservation) {
 	fetch.memoryWait = nil
 	fetch.machine.answer.Reservation = reservation
 	if fetch.machine.state != stateDone {
-		fetch.machine.applyGrant(fetch.loop.GetTime(), nil)
-		fetch.finishStep()
+		fetch.runEventStep(func() {
+			fetch.machine.applyGrant(fetch.loop.GetTime(), nil)
+			fetch.advanceMachine()
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package flight
 
 import (
 	"container/list"
+	"fmt"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
@@ -62,8 +63,14 @@ func (flight *flight) runTask(current *eventloop.Loop, task eventloop.Task) {
 	}
 }
 
-// RunOnLoop implements eventloop.Task.
+// RunOnLoop implements eventloop.Task. A fetch answers its own panics, but only once StartFetch has created it.
 func (task *startTask) RunOnLoop(loop *eventloop.Loop) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			answer := &fetch.Answer{Err: fmt.Errorf("%w: cause=%v", fetch.ErrPanicked, cause)}
+			loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { (*flight)(task).HandleAnswer(loop, answer) }))
+		}
+	}()
 	task.running = task.table.options.Fetcher.StartFetch(loop, &task.goal, (*flight)(task))
 }
 

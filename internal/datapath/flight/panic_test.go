@@ -1,48 +1,52 @@
 package flight
 
 import (
-	"bytes"
-	"fmt"
-	"os"
-	"os/exec"
+	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
-const (
-	childProcessVariable = "TEST_PANIC_IN_FETCH"
-	panicMessage         = "injected fault in a fetch"
-)
+// panickingFetcher panics once it is closed.
+type panickingFetcher chan struct{}
 
-type panickingFetcher struct{}
-
-func (panickingFetcher) StartFetch(*eventloop.Loop, *fetch.Goal, fetch.Receiver) fetch.Handle {
-	panic(panicMessage)
+func (fetcher panickingFetcher) StartFetch(*eventloop.Loop, *fetch.Goal, fetch.Receiver) fetch.Handle {
+	<-fetcher
+	panic("injected fault in a fetch")
 }
 
-// The fetch runs in a child process, because its panic ends that process.
 func TestPanicInFetchFailsOnlyItsRequest(t *testing.T) {
-	if os.Getenv(childProcessVariable) != "" {
-		loops, err := eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1})
-		testsupport.RequireSuccess(t, err)
-		defer loops.Close()
-		table := NewTable(t.Context(), Options{Loops: loops, Fetcher: panickingFetcher{}})
-		if _, _, err := table.FetchPrivately(t.Context(), *createGoal(1, 0, 1)); err == nil {
-			t.Error("the fetch has succeeded, expected an error")
+	table, fetcher := newTestTable(t, 1, 0), make(panickingFetcher)
+	table.options.Fetcher = fetcher
+	close(fetcher)
+	if _, _, err := table.FetchPrivately(t.Context(), *createGoal(1, 0, 1)); !errors.Is(err, fetch.ErrPanicked) {
+		t.Errorf("err=%v, expected ErrPanicked", err)
+	}
+}
+
+func TestFlightOfALeaderThatPanicsIsAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 2
+		table, fetcher, goal := newTestTable(t, 1, 0), make(panickingFetcher), createGoal(1, 0, 1)
+		table.options.Fetcher = fetcher
+		errs := make(chan error)
+		for range waiterCount {
+			go func() { errs <- table.AwaitFlight(t.Context(), goal, &Waiter{End: 1}) }()
+			synctest.Wait()
 		}
-		return
-	}
-	command := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$", "-test.timeout", "1m")
-	command.Env = append(os.Environ(), childProcessVariable+"=1")
-	var violation error
-	if output, err := command.CombinedOutput(); bytes.Contains(output, []byte("panic: "+panicMessage)) {
-		violation = fmt.Errorf("the panic has ended the process: %w", err)
-	} else if err != nil {
-		t.Fatalf("err=%v output:\n%s", err, output)
-	}
-	knownbug.ExpectFailure(t, violation)
+		close(fetcher)
+		for range waiterCount {
+			if err := <-errs; !errors.Is(err, fetch.ErrPanicked) {
+				t.Errorf("err=%v, expected ErrPanicked", err)
+			}
+		}
+		if table.HasChunk(goal.Request.Range.ID, 0) {
+			t.Error("the flight is still in the table")
+		}
+		table.options.Fetcher = table
+		testsupport.RequireSuccess(t, table.AwaitFlight(t.Context(), goal, &Waiter{End: 1}))
+	})
 }

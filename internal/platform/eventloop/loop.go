@@ -5,7 +5,7 @@
 //  2. Code on a loop never blocks. It waits for no disk or log handler, and takes no lock that is held across I/O.
 //  3. One step on a loop processes at most MaxInlineBytes. Larger ones run as jobs.
 //  4. A completion runs once, on the loop that started the operation, and never inside the call that started it.
-//  5. A panic in a task ends the process, because the objects of a loop share their state.
+//  5. A panic that leaves a task ends the process, because the objects of a loop share their state.
 package eventloop
 
 import (
