@@ -83,7 +83,7 @@ func (process *process) limitMemory(ctx context.Context, gate *admission.Gate, g
 		gate.ObserveMemory(sample)
 		if gate.HasMemoryShortage() {
 			warnings.Do(func() {
-				process.logger.Warn("refusing uploads and cache misses to stay within the memory allowance", "used_bytes", sample.GetUsedBytes())
+				process.logger.Warn("refusing uploads and cache misses of cold videos to stay within the memory allowance", "used_bytes", sample.GetUsedBytes())
 			})
 		}
 		// A change stops the world.

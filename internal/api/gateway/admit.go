@@ -95,12 +95,27 @@ func (read *videoRead) isViewStart(ranges []byteRange) bool {
 	return admission.IsViewStart(firstChunk, lastChunk, read.id.GetChunkCount())
 }
 
-// refuseIfOverloaded answers the start of a view with 503 if the node lacks the cores, or the memory for a cache miss.
-func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
-	if read.server.options.Gate.HasMemoryShortage() && read.isViewStart(ranges) && slices.ContainsFunc(ranges, read.isCacheMiss) {
-		read.writeProblem(errNoMemory)
-		return true
+// mayLackMemory reports whether the request is an uncached start during a shortage.
+func (read *videoRead) mayLackMemory(ranges []byteRange) bool {
+	return read.server.options.Gate.HasMemoryShortage() && read.isViewStart(ranges) && slices.ContainsFunc(ranges, read.isCacheMiss)
+}
+
+// refuseIfShortOfMemory answers an uncached start with 503 if its video is cold, or if no memory is left. It may block.
+func (read *videoRead) refuseIfShortOfMemory(ctx context.Context, ranges []byteRange) (isRefused bool) {
+	if !read.mayLackMemory(ranges) {
+		return false
 	}
+	options := &read.server.options
+	firstChunk, lastChunk := ranges[0].getChunkIndexes()
+	if !options.Gate.IsMemoryExhausted() && options.Backend.IsHotVideo(ctx, read.id, firstChunk, lastChunk) {
+		return false
+	}
+	read.writeProblem(errNoMemory)
+	return true
+}
+
+// refuseIfOverloaded answers the start of a view with 503 if the node lacks the cores.
+func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 	if len(ranges) == 0 || ranges[0].start > 0 || read.request.ContinuesView || read.request.IsAdmitted || read.admitView(ranges[0]) {
 		read.request.IsAdmitted = true
 		return false

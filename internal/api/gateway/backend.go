@@ -23,6 +23,9 @@ type Backend interface {
 	// called before the header, for each range of several chunks that no stream has admitted, and is cheap if they are cached.
 	// Its caller has no open Stream, because it can wait for the memory that streams hold.
 	AdmitRange(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error
+	// IsHotVideo reports whether a request for the chunks from firstChunk to lastChunk would need no cold read. It may
+	// ask this region's nodes, for less than half a second.
+	IsHotVideo(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) bool
 	// GetManifest returns the verified manifest, which is empty for a one-chunk video.
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
 	// GetManifestForStartedView is GetManifest, but must not be refused.

@@ -48,6 +48,8 @@ type memoryBackend struct {
 	// heldStreamCount sums the streams that were open at each call of AdmitRange.
 	heldStreamCount atomic.Int64
 
+	hotIDs sync.Map
+
 	mutex  sync.Mutex
 	videos map[videoid.ID][]byte // nil if deleted
 }
@@ -92,6 +94,11 @@ func (backend *memoryBackend) AdmitRange(context.Context, videoid.ID, int, int) 
 		return errUnavailable
 	}
 	return nil
+}
+
+func (backend *memoryBackend) IsHotVideo(_ context.Context, id videoid.ID, _, _ int) bool {
+	_, isHot := backend.hotIDs.Load(id)
+	return isHot
 }
 
 func (backend *memoryBackend) GetManifestForStartedView(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {

@@ -9,10 +9,21 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
+
+// addHotVideo adds an uncached video of which another node has a replica.
+func (fixture *fixture) addHotVideo(sizeBytes int) (path string) {
+	id, content := videotest.GenerateVideo(1, 0, sizeBytes)
+	fixture.backend.setVideo(id, content)
+	fixture.backend.hotIDs.Store(id, true)
+	return videoPathPrefix + id.String()
+}
 
 // checkHotRead returns a violation for a refusal with expectedDetail, and fails the test for any other error.
 func checkHotRead(t *testing.T, actual reply, expectedDetail string) (violation error) {
@@ -56,22 +67,50 @@ func TestMemoryShortageAdmitsAViewOfAHotVideo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := admission.NewGate()
 		videos, sendRequest := startPipeServer(t, gate)
-		path, _ := videos.addVideo(1000)
+		path := videos.addHotVideo(1000)
 		gate.ObserveMemory(admission.MemorySample{LiveHeapBytes: 2 << 30})
-		var violation error
-		for range 20 { // Two reads a second for 10 s make a video hot.
+		for range 20 {
 			time.Sleep(time.Second / 2)
-			violation = checkHotRead(t, sendRequest(http.MethodGet, path), "memory allowance")
+			expectStatus(t, sendRequest(http.MethodGet, path), http.StatusOK)
+			videos.backend.chunks.Clear()
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
+}
+
+func TestExhaustedMemoryRefusesAnUncachedViewOfAHotVideo(t *testing.T) {
+	for _, sample := range []admission.MemorySample{
+		{LiveHeapBytes: 2<<30 + 1}, {LiveHeapBytes: 385 << 20, OperatorLimitBytes: 384 << 20}, {LiveHeapBytes: 4<<30 + 1, OperatorLimitBytes: 4 << 30},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := admission.NewGate()
+			videos, sendRequest := startPipeServer(t, gate)
+			path := videos.addHotVideo(1000)
+			gate.ObserveMemory(sample)
+			expectProblem(t, sendRequest(http.MethodGet, path), http.StatusServiceUnavailable, "memory allowance")
+			sample.LiveHeapBytes -= 2 << 20
+			gate.ObserveMemory(sample)
+			expectStatus(t, sendRequest(http.MethodGet, path), http.StatusOK)
+		})
+	}
+}
+
+// A small read starts on a loop, which cannot wait for the video's tier.
+func TestMemoryShortageDecidesASmallReadByItsTier(t *testing.T) {
+	gate := admission.NewGate()
+	gate.ObserveMemory(admission.MemorySample{LiveHeapBytes: 2 << 30})
+	fixture := startFixture(t, Options{Gate: gate, StartRead: func(*eventloop.Loop, videoid.ID, read.ChunkReceiver) {
+		panic("the read has started on a loop")
+	}})
+	coldPath, _ := fixture.addVideo(2000)
+	expectProblem(t, fixture.sendRequest(http.MethodGet, coldPath, nil), http.StatusServiceUnavailable, "memory allowance")
+	expectStatus(t, fixture.sendRequest(http.MethodGet, fixture.addHotVideo(1000), nil), http.StatusOK)
 }
 
 // The backend would answer the read at once, as it does from another node's replica.
 func TestUncachedHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
 	fixture := startFixture(t, Options{MaxConnections: 1})
-	hotPath, _ := fixture.addVideo(1000)
+	hotPath := fixture.addHotVideo(1000)
 	startBlockedRead(fixture, nil)
 	fixture.backend.onReadChunk.Store(nil)
-	knownbug.ExpectFailure(t, checkHotRead(t, fixture.sendRequest(http.MethodGet, hotPath, nil), "too many connections"))
+	expectStatus(t, fixture.sendRequest(http.MethodGet, hotPath, nil), http.StatusOK)
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-// isHotRead reports whether request reads a video, or its manifest, of which this
-// node has a replica, or has cached every requested chunk. A health check counts too, because a load balancer
+// isHotRead reports whether request reads a video, or its manifest, which is hot, or of which this
+// node has cached every requested chunk. A health check counts too, because a load balancer
 // sends no hot read to a node that fails it.
 func (server *Server) isHotRead(request *http.Request) bool {
 	if request.URL.Path == healthPath || request.URL.Path == healthPath+"/regions" {
@@ -18,19 +18,17 @@ func (server *Server) isHotRead(request *http.Request) bool {
 	if !isValid || request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return false
 	}
-	if server.options.HasReplica != nil && server.options.HasReplica(id) {
-		return true
-	}
 	tag := id.ComputeEntityTag()
 	_, ranges, err := planRead(nil, &httpserver.ReadRequest{Range: request.Header.Get("Range"), IfRange: request.Header.Get("If-Range")}, &tag, id.GetSizeBytes())
 	for _, part := range ranges {
-		for index, lastChunk := part.getChunkIndexes(); index <= lastChunk; index++ {
+		firstChunk, lastChunk := part.getChunkIndexes()
+		for index := firstChunk; index <= lastChunk; index++ {
 			if !server.isCached(id, index) {
-				return false
+				return server.options.Backend.IsHotVideo(request.Context(), id, firstChunk, lastChunk)
 			}
 		}
 	}
-	return err == nil
+	return err == nil || server.options.Backend.IsHotVideo(request.Context(), id, 0, 0)
 }
 
 func (server *Server) isCached(id videoid.ID, index int) bool {

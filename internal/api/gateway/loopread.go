@@ -27,7 +27,7 @@ func (server *Server) serveReadOnLoop(
 	if isRefused := read.refuseIfOverloaded(ranges); isRefused {
 		return httpserver.ReadAnswered
 	}
-	if err != nil || len(ranges) != 1 || ranges[0].end-ranges[0].start > httpserver.MaxLoopBodyBytes {
+	if err != nil || len(ranges) != 1 || ranges[0].end-ranges[0].start > httpserver.MaxLoopBodyBytes || read.mayLackMemory(ranges) {
 		return httpserver.ReadDeclined
 	}
 	index, lastChunk := ranges[0].getChunkIndexes()

@@ -48,9 +48,8 @@ func TestHealthCheckPassesWhileColdReadsHoldEveryConnection(t *testing.T) {
 }
 
 func TestReserveForHotReadsIsBounded(t *testing.T) {
-	options := Options{MaxConnections: 4, HasReplica: func(videoid.ID) bool { return true }}
-	runWithAndWithoutTLS(t, options, func(t *testing.T, fixture *fixture) {
-		path, _ := fixture.addVideo(2000)
+	runWithAndWithoutTLS(t, Options{MaxConnections: 4}, func(t *testing.T, fixture *fixture) {
+		path := fixture.addHotVideo(2000)
 		fixture.backend.onReadChunk.Store(new(func(ctx context.Context, _ int) error {
 			<-ctx.Done()
 			return ctx.Err()

@@ -66,8 +66,6 @@ type Options struct {
 	FindWaitingUpload func(ctx context.Context, attemptKey string) bool
 	// FindSlowRead reports whether Server.HasSlowRead is true on another node of the cell. It may be nil.
 	FindSlowRead func(ctx context.Context) bool
-	// HasReplica reports, without I/O, whether this node has a replica of a video. It may be nil.
-	HasReplica func(id videoid.ID) bool
 	// CheckRegions fails if the node reaches no other region. It does not block, and may be nil.
 	CheckRegions func() error
 	// Gate admits reads and uploads. By default it admits all.

@@ -208,7 +208,7 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 	machine.isPlanned = false
 	machine.isAwaitingGrant = false
 	switch {
-	case next == stateLocate && !machine.asksDisks():
+	case next == stateLocate && !machine.asksDisks() && machine.goal.Role != RoleLocator: // A locator gets no chunk.
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueReplica)
 	case next == stateDelegate && machine.isRouteCold():
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueColdResolver)

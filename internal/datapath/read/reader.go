@@ -35,6 +35,9 @@ import (
 // extraBudgetBytes bounds the chunks that all streams hold besides those of fetch.Reservation. No stream waits for it.
 const extraBudgetBytes = 64 << 20
 
+// tierTimeout and fetch.StartTimeout together keep a 503 within 5 s.
+const tierTimeout = 400 * time.Millisecond
+
 // purgeCounterCount makes it rare that a suspended stream skips the cache because of another video's purge.
 const purgeCounterCount = 1024
 
@@ -116,6 +119,21 @@ func (reader *Reader) IsColdInRegion(ctx context.Context, id videoid.ID) bool {
 	defer probe.Close()
 	_, err := probe.locateChunk(ctx, 0)
 	return err != nil && probe.route.IsCommitted
+}
+
+// IsHotVideo reports whether a request for the chunks from firstChunk to lastChunk would need no cold read: this
+// region does not keep the video cold, or its candidate counts it as popular. It transfers no chunk, and counts
+// the start of a view toward that popularity. It is false if no candidate answers within tierTimeout.
+func (reader *Reader) IsHotVideo(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) bool {
+	if reader.HasReplica(id) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, tierTimeout)
+	defer cancel()
+	probe := reader.newStream(id, lastChunk, true)
+	probe.priority = classifyRequest(firstChunk, lastChunk, id.GetChunkCount())
+	_, err := probe.locateChunk(ctx, 0)
+	return err == nil || ctx.Err() == nil && (!probe.route.IsCommitted || probe.route.MayBeHot)
 }
 
 // checkAfterWait returns waitErr, unless the video was deleted during the wait.

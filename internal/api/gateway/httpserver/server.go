@@ -70,7 +70,7 @@ type Options struct {
 	// Handler serves all other requests. Its response is buffered, and it must not read the request
 	// body after it returns. The contexts of both handlers end when Shutdown aborts them.
 	Handler http.Handler
-	// IsHotRead reports, without I/O, whether to serve a request although its connection exceeds MaxConnections.
+	// IsHotRead reports whether to serve a request although its connection exceeds MaxConnections. It may block briefly.
 	IsHotRead func(request *http.Request) bool
 	// AdmitConnection reports whether to serve one more connection now. Until it does, the listener accepts no other.
 	// isLimited says that later connections may have to wait.
