@@ -76,7 +76,7 @@ func TestPrivateURLEndsAtItsReportedExpiry(t *testing.T) {
 		}
 		grant, err := readurl.DecodeToken(getTestReadURLKeys(), []byte(strings.TrimPrefix(result.URL, readurl.PathPrefix)))
 		repeated := fixture.requestReadURL(path, fmt.Sprintf(`, "expires_at": %q`, result.ExpiresAt.Format(time.RFC3339)))
-		if err != nil || grant.ExpiresAt.After(result.ExpiresAt) || !bytes.Equal(repeated.body, created.body) {
+		if err != nil || !grant.ExpiresAt.Equal(result.ExpiresAt) || !bytes.Equal(repeated.body, created.body) {
 			t.Errorf("expiresAt=%v err=%v created=%s repeated=%s", grant.ExpiresAt, err, created.body, repeated.body)
 		}
 	}

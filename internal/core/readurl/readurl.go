@@ -7,6 +7,8 @@
 //	     5   16  HMAC-SHA256 of the plaintext, truncated; also the initial counter block
 //	    21   87  AES-256-CTR of the plaintext: the ID (78), the expiry in Unix milliseconds (8), a media type (1)
 //
+// A token expires at the start of the second that contains its expiry.
+//
 // The keys of AES and of the HMAC are the two halves of SHA-512("coralreel read URL v1\n" + key), so another version
 // differs in that label. The text form is unpadded base64url. Equal grants have equal tokens, which a CDN can cache.
 package readurl
@@ -50,15 +52,15 @@ type Grant struct {
 	MediaType videoid.MediaType
 }
 
-// EncodeToken returns the text form of grant, which then expires 3 ms earlier on average.
+// EncodeToken returns the text form of grant, whose expiry is rounded down to a second.
 //
-// A proxy routes by 7 characters, which end with two bits of the HMAC. The token has the latest expiry
+// A proxy routes by 7 characters, which end with two bits of the HMAC. The token has the first millisecond of that second
 // at which those equal the bits of the ID, so that it reaches the node which caches the video.
 func EncodeToken(key string, grant Grant) string {
 	keys, plaintext := deriveKeys(key), make([]byte, plaintextBytes)
 	copy(plaintext, grant.ID[:])
 	plaintext[mediaTypeOffset] = byte(grant.MediaType)
-	for expiryMillis := grant.ExpiresAt.UnixMilli(); ; expiryMillis-- {
+	for expiryMillis := grant.ExpiresAt.Truncate(time.Second).UnixMilli(); ; expiryMillis++ {
 		binary.BigEndian.PutUint64(plaintext[expiryOffset:], uint64(expiryMillis))
 		if mac := keys.computeMAC(plaintext); (mac[0]^grant.ID[routeBytes])&routeBitMask == 0 {
 			return base64.RawURLEncoding.EncodeToString(slices.Concat(plaintext[:routeBytes], mac, keys.applyKeyStream(mac, plaintext)))
@@ -79,7 +81,7 @@ func DecodeToken(keys []string, text []byte) (Grant, error) {
 		if hmac.Equal(mac, derived.computeMAC(plaintext)) && bytes.HasPrefix(plaintext, token[:routeBytes]) {
 			return Grant{
 				ID:        videoid.ID(plaintext),
-				ExpiresAt: time.UnixMilli(int64(binary.BigEndian.Uint64(plaintext[expiryOffset:]))),
+				ExpiresAt: time.UnixMilli(int64(binary.BigEndian.Uint64(plaintext[expiryOffset:]))).Truncate(time.Second),
 				MediaType: videoid.MediaType(plaintext[mediaTypeOffset]),
 			}, nil
 		}

@@ -52,7 +52,7 @@ func TestTokenHasTheRouteOfItsID(t *testing.T) {
 		expiresAt := time.Unix(1_800_000_000+int64(seed), 0)
 		text := EncodeToken("key", Grant{ID: id, ExpiresAt: expiresAt})
 		actual, err := DecodeToken([]string{"key"}, []byte(text))
-		if lead := expiresAt.Sub(actual.ExpiresAt); err != nil || lead < 0 || lead > 50*time.Millisecond || text[:routeLength] != id.String()[:routeLength] {
+		if lead := expiresAt.Sub(actual.ExpiresAt); err != nil || lead != 0 || text[:routeLength] != id.String()[:routeLength] {
 			t.Fatalf("token=%.7s id=%.7s lead=%v err=%v", text, id, lead, err)
 		}
 	}
