@@ -27,21 +27,28 @@ const (
 var errIsolated = errors.New("the node reaches no other region, so uploads and cold reads fail through it")
 
 // regionMonitor tells load balancers whether this node is isolated. They ask before each read, so it answers at once.
-type regionMonitor struct{ isIsolated atomic.Bool }
+type regionMonitor struct {
+	network     *peer.Network
+	isConnected atomic.Bool // As of the latest probe, and false before the first.
+}
 
 // startRegionMonitor returns a monitor that runs until ctx ends. It pings only if no other region has answered lately.
 func startRegionMonitor(ctx context.Context, network *peer.Network) *regionMonitor {
-	monitor := &regionMonitor{}
-	go wait.RunOnTicks(ctx, regionProbeLifetime, func() {
+	monitor := &regionMonitor{network: network}
+	probeRegions := func() {
 		view := network.GetView()
-		isIsolated := !hasHeardOtherRegion(view) && pingOtherRegions(context.WithoutCancel(ctx), view) != nil
-		monitor.isIsolated.Store(isIsolated)
-	})
+		monitor.isConnected.Store(hasHeardOtherRegion(view) || pingOtherRegions(context.WithoutCancel(ctx), view) == nil)
+	}
+	go func() {
+		probeRegions()
+		wait.RunOnTicks(ctx, regionProbeLifetime, probeRegions)
+	}()
 	return monitor
 }
 
+// checkRegions passes with the first answer of another region, even before the next probe.
 func (monitor *regionMonitor) checkRegions() error {
-	if monitor.isIsolated.Load() {
+	if !monitor.isConnected.Load() && !hasHeardOtherRegion(monitor.network.GetView()) {
 		return errIsolated
 	}
 	return nil

@@ -47,3 +47,23 @@ func TestRegionMonitorFollowsACut(t *testing.T) {
 		time.Sleep(2 * stubRoundTrip) // The last pings end.
 	})
 }
+
+func TestNodeThatStartsInAnIsolatedRegionNeverReportsAConnection(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 3)
+	for _, isCut := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			pong, _ := (&wire.PingResponse{}).MarshalMsg(nil)
+			stub := &cuttablePeer{stubPeer: stubPeer{responseBody: pong, responseDelay: stubRoundTrip}}
+			stub.isCut.Store(isCut)
+			monitor := startRegionMonitor(t.Context(), peer.NewNetwork(t.Context(), 0, stubMapSource{clusterMap: clusterMap}, stub))
+			for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed += stubRoundTrip {
+				synctest.Wait()
+				if err := monitor.checkRegions(); (err == nil) != (!isCut && elapsed > 0) {
+					t.Errorf("isCut=%t elapsed=%v err=%v", isCut, elapsed, err)
+				}
+				time.Sleep(stubRoundTrip)
+			}
+			time.Sleep(2 * stubRoundTrip) // The last pings end.
+		})
+	}
+}
