@@ -10,7 +10,7 @@
 
 Ending a waiting cold read instead would truncate an admitted view, and a lower limit for cold reads would refuse later slices. Neither was built.
 
-**Cost.** Up to a quarter more connections, each for one request. A hot video that the node neither stores nor has cached still gets `503` there, because only another node knows its tier.
+**Cost.** Up to a quarter more connections, each for one request. A hot video that the node neither stores nor has cached still got `503` there, [until the node asked for its tier](../reads/shortage-refused-hot-views.md).
 An independent review showed that checking only both ends of a range let cold views fill the reserve.
 
 **Health checks use the reserve too.** Their `503` moved traffic off one full node, but once all were full, a load balancer sent no hot read either.

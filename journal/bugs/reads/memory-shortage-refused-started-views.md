@@ -10,7 +10,6 @@
 
 **Cost.** Later slices take memory during a shortage, within the budgets of fetches and connections.
 
-**Still open.** The start of an uncached view is refused even if its video is hot. Paused players of hot videos can be the cause of the shortage, so admitting them would end the bound on memory.
-The node would first have to reclaim the memory of stalled connections. `TestMemoryShortageAdmitsAViewOfAHotVideo` is the expected failure.
+The starts of hot views have [their own fix](shortage-refused-hot-views.md).
 
 **Test.** `gateway.TestMemoryShortageRefusesOnlyUploadsAndUncachedStarts`. Its predecessor required the refusal of a later range. That request is now a seek to the end of a longer video, which is a start.
