@@ -15,11 +15,8 @@ import (
 const (
 	ballastFileName  = "BALLAST"
 	ballastProbeName = "ballast-probe" + temporarySuffix
-	// allocatedBytesPerBallastByte makes the ballast cost at most 0.1% of the volume's records.
+	// allocatedBytesPerBallastByte makes the ballast cost at most 0.1% of the volume's records, unless those are small.
 	allocatedBytesPerBallastByte = 1024
-	// tombstoneOnlyBytes is the last free space of a disk. Values, commit markers and drops can wait,
-	// so they leave it to tombstones.
-	tombstoneOnlyBytes = 64 << 10
 )
 
 // ballast is a preallocated file. Other programs and quotas ignore the reserve, but cannot take this
@@ -34,8 +31,8 @@ type ballast struct {
 func (ballast *ballast) hasSize(sizeBytes int64) bool { return ballast.sizeBytes.Load() == sizeBytes }
 
 // getBallastBytes returns a power of two, so that the file is seldom replaced.
-func (volume *volume) getBallastBytes(allocatedBytes int64) int64 {
-	sizeBytes := max(pageBytes, min(allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
+func (volume *volume) getBallastBytes(usage *volumeUsage) int64 {
+	sizeBytes := max(pageBytes, 2*volume.getDeletionBytes(usage), min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
 	return 1 << (bits.Len64(uint64(sizeBytes)) - 1)
 }
 
@@ -53,7 +50,7 @@ func (volume *volume) releaseBallast() {
 
 // restoreBallast creates or resizes the file, if that leaves space for a chunk. Otherwise it keeps the old one.
 func (volume *volume) restoreBallast() error {
-	ballast, sizeBytes := &volume.space.ballast, volume.getBallastBytes(volume.index.getUsage().allocatedBytes)
+	ballast, sizeBytes := &volume.space.ballast, volume.getBallastBytes(new(volume.index.getUsage()))
 	ballast.mutex.Lock()
 	defer ballast.mutex.Unlock()
 	if ballast.hasSize(sizeBytes) {
@@ -87,22 +84,9 @@ func (directory directory) checkAvailableBytes(requiredBytes int64) error {
 	return nil
 }
 
-func (volume *volume) hasSpaceOnlyForTombstones() bool {
-	return volume.checkAvailableBytes(tombstoneOnlyBytes) != nil
-}
-
-func isTombstoneWrite(op *operation) bool { return op.action == actionPut && op.Kind == KindTombstone }
-
 // commitWithBallast commits operations. Those that lacked space have released the ballast, and get a
 // second attempt unless they have a payload.
 func (volume *volume) commitWithBallast(operations []*operation) {
-	if volume.space.ballast.isReleased.Load() && volume.hasSpaceOnlyForTombstones() &&
-		!slices.ContainsFunc(operations, isTombstoneWrite) {
-		for _, op := range operations {
-			op.err = ErrFull
-		}
-		return
-	}
 	volume.log.commitOperations(operations)
 	first := slices.IndexFunc(operations, func(op *operation) bool { return errors.Is(op.err, ErrFull) })
 	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return op.getInlineBytes() > 0 }) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 
@@ -18,12 +17,39 @@ import (
 // records with a void record that spans the run, and punches a hole over the rest. That allocates nothing, and
 // the segment remains a contiguous sequence of records with the same size.
 //
-// A run contains no drop and no tombstone, which a replay needs, and no position at which a replay may start.
+// It then relocates the live records between such runs, as many at a time as the free space holds, and extends the void
+// record over them. So a few free pages suffice to empty a segment, without a checkpoint.
+//
+// A run contains no drop and no last copy of a tombstone, which a replay needs, and no position at which a replay may start.
 
-// deadRun is a sequence of adjacent dead records.
-type deadRun struct {
-	void header // spans the run, and has the zero Key
-	at   position
+// maxRunRecordCount bounds the memory of a run.
+const maxRunRecordCount = 64 << 10
+
+// runRecord is a record of a run. Only a live one has an ID.
+type runRecord struct {
+	liveID       *videoid.ID
+	start, end   int64
+	isBatchStart bool
+}
+
+// recordRun is a sequence of adjacent records of a segment.
+type recordRun []runRecord
+
+// getVoid returns the longest void record that spans the first records of the run. It has the zero Key.
+func (run recordRun) getVoid() header {
+	void, isBatchStart := header{action: actionVoid}, false
+	for _, record := range run {
+		isBatchStart = isBatchStart || record.isBatchStart
+		if length, exists := getVoidLength(record.end - run[0].start); exists {
+			void.length, void.isBatchStart = length, isBatchStart
+		}
+	}
+	return void
+}
+
+// countWholePageBytes returns the part of a range that a hole frees.
+func countWholePageBytes(hole byteRange) int64 {
+	return max(0, hole.end/pageBytes-(hole.start+pageBytes-1)/pageBytes) * pageBytes
 }
 
 // getVoidLength returns the length of the void record that occupies exactly recordBytes, if there is one.
@@ -33,99 +59,251 @@ func getVoidLength(recordBytes int64) (length uint32, exists bool) {
 	return uint32(payloadBytes), payloadBytes >= 0 && getStoredBytes(payloadBytes) == storedBytes
 }
 
-// coalesceSegments processes up to maxRoundSegmentCount of numbers, the emptiest first. It skips those that have lost no
-// record since they were last coalesced.
-func (volume *volume) coalesceSegments(numbers []uint32) (err error) {
-	segments := map[uint32]segmentState{}
-	for _, number := range numbers {
-		if segment, exists := volume.index.getSegment(number); exists && segment.SizeBytes-segment.LiveBytes != segment.coalescedDeadBytes {
-			segments[number] = segment
+// getMaxMoveBytes returns the live bytes that one step may relocate. It leaves space for the other records of their videos.
+func (volume *volume) getMaxMoveBytes() int64 {
+	_, availableBytes := volume.measureDisk()
+	return min(availableBytes/2, maxStepBytes)
+}
+
+// listCoalescibleSegments returns the segments with garbage that isSelected accepts, the emptiest first. It omits those that
+// have lost no record since they were coalesced with about maxMoveBytes.
+func (index *index) listCoalescibleSegments(maxMoveBytes int64, isSelected func(number uint32) bool) (numbers []uint32) {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	for number, segment := range index.segments {
+		hasChanged := segment.SizeBytes-segment.LiveBytes != segment.coalescedDeadBytes || maxMoveBytes > 4*segment.coalescedMoveBytes
+		if hasChanged && !segment.isRemoved && segment.getGarbageBytes() > pageBytes && isSelected(number) {
+			numbers = append(numbers, number)
 		}
 	}
-	numbers = slices.SortedFunc(maps.Keys(segments), func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(segments[a].LiveBytes, segments[b].LiveBytes), cmp.Compare(a, b))
-	})
+	getLiveRatio := func(number uint32) float64 {
+		return float64(index.segments[number].LiveBytes) / float64(index.segments[number].getGarbageBytes())
+	}
+	slices.SortFunc(numbers, func(a, b uint32) int { return cmp.Or(cmp.Compare(getLiveRatio(a), getLiveRatio(b)), cmp.Compare(a, b)) })
+	return numbers
+}
+
+// coalesceSegments processes up to maxRoundSegmentCount segments of due, which ascends. While tombstones lack space, it
+// also takes those with less garbage.
+func (store *DiskStore) coalesceSegments(volume *volume, due []uint32) (err error) {
+	isDue := func(number uint32) bool { _, isFound := slices.BinarySearch(due, number); return isFound }
+	wasBlocking := volume.isBlockingTombstones()
+	numbers := volume.index.listCoalescibleSegments(volume.getMaxMoveBytes(), func(number uint32) bool { return wasBlocking || isDue(number) })
 	for _, number := range numbers[:min(len(numbers), maxRoundSegmentCount)] {
-		if coalesceErr := volume.handleError(volume.coalesceSegment(number, segments[number].segmentUsage)); coalesceErr != nil && err == nil {
+		if store.isClosed.Load() || !isDue(number) && !volume.isBlockingTombstones() {
+			continue
+		}
+		if coalesceErr := volume.handleError(store.coalesceSegment(volume, number)); coalesceErr != nil && err == nil {
 			err = fmt.Errorf("coalesce segment=%d: %w", number, coalesceErr)
 		}
 	}
+	hasBacklog := len(numbers) > maxRoundSegmentCount && err == nil
+	if hasBacklog {
+		volume.maintenance.requestRun(0)
+	}
+	volume.space.headroom.isAvailable.Store(!hasBacklog && volume.isBlockingTombstones())
 	return err
 }
 
-func (volume *volume) coalesceSegment(number uint32, usage segmentUsage) error {
+func (store *DiskStore) coalesceSegment(volume *volume, number uint32) error {
 	volume.log.sealSegment(number)
-	// A checkpoint that begins later ends at or after the end of this segment.
-	volume.checkpointMutex.Lock()
-	replayStarts := volume.index.listReplayStarts()
-	volume.checkpointMutex.Unlock()
-	var runs []deadRun
-	if err := volume.withReopenedFile(fileName{number: number}, func(file *sharedFile) (err error) {
-		runs, err = volume.findDeadRuns(file, number, usage.SizeBytes, replayStarts)
-		return err
-	}); err != nil {
-		return err
+	segment, exists := volume.index.getSegment(number)
+	if !exists {
+		return nil
 	}
+	coalescing := segmentCoalescing{
+		compaction: segmentCompaction{store: store, volume: volume, number: number, isRelocation: true},
+		volume:     volume, number: number, sizeBytes: segment.SizeBytes,
+	}
+	volume.checkpointMutex.Lock()
+	coalescing.replayStarts = volume.index.listReplayStarts()
+	volume.checkpointMutex.Unlock()
 	return volume.updateSegmentFile(number, func(file vfs.File) error {
-		if err := volume.markBeforeErasure(number); err != nil {
-			return err
+		coalescing.file = file
+		err := coalescing.voidDeadRuns()
+		maxMoveBytes := volume.getMaxMoveBytes()
+		// Without holes, a relocation would only take space. This range is beyond the end of the file.
+		if err == nil && maxMoveBytes > 0 && punchHole(file.Fd(), segment.SizeBytes+pageBytes, pageBytes) == nil {
+			err = coalescing.scanRuns(maxMoveBytes, coalescing.relocateRun)
 		}
-		for _, run := range runs {
-			if _, err := file.WriteAt(volume.codec.appendHeader(nil, &run.void, run.at), int64(run.at.Offset)); err != nil {
-				return err
-			}
-		}
-		if err := file.SyncData(); err != nil { // Without its void header, a hole would count as lost records.
-			return err
-		}
-		for _, run := range runs {
-			if err := volume.monitor.RunWrite(func() error { return zeroRange(file, getPayloadRange(run.at, run.void.getRecordBytes())) }); err != nil {
-				return err
-			}
-		}
-		info, err := file.Stat()
-		if err = errors.Join(err, file.SyncData()); err == nil {
-			volume.index.updateSegment(number, func(segment *segmentState) {
-				segment.HoleBytes, segment.coalescedDeadBytes = getHoleBytes(info), usage.SizeBytes-usage.LiveBytes
+		if err == nil {
+			volume.index.updateSegment(number, func(current *segmentState) {
+				current.coalescedDeadBytes, current.coalescedMoveBytes = segment.SizeBytes-segment.LiveBytes+coalescing.movedBytes, maxMoveBytes
 			})
 		}
 		return err
 	})
 }
 
-// listReplayStarts returns the ends of the log according to the stored index and to the checkpoint file.
+// listReplayStarts returns the ends of the log according to the stored index, the checkpoint file and the next checkpoint.
 func (index *index) listReplayStarts() []position {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
-	return []position{index.storedLogEnd, index.checkpointEnd}
+	return []position{index.storedLogEnd, index.checkpointEnd, index.summary.LogEnd}
 }
 
-// findDeadRuns returns the runs within the first sizeBytes of a segment that contain a whole page.
-func (volume *volume) findDeadRuns(file *sharedFile, number uint32, sizeBytes int64, replayStarts []position) (runs []deadRun, err error) {
-	runEnd := int64(-1)
-	err = newScanner(volume.codec, file, position{Segment: number}).scanRecords(func(record *header, at position) error {
-		end := int64(at.Offset) + record.getRecordBytes()
-		if record.action == actionDrop || record.action == actionPut && record.Kind == KindTombstone || end > sizeBytes {
+// segmentCoalescing frees the runs within the first sizeBytes of a sealed segment.
+type segmentCoalescing struct {
+	compaction   segmentCompaction
+	volume       *volume
+	number       uint32
+	file         vfs.File
+	sizeBytes    int64
+	replayStarts []position
+	movedBytes   int64
+}
+
+// scanRuns visits the runs whose live records have at most maxLiveRecordBytes each. visit may retain its argument.
+func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit func(recordRun) error) error {
+	volume := coalescing.volume
+	var run recordRun
+	finishRun := func() error {
+		finished := run
+		if run = nil; len(finished) == 0 {
 			return nil
 		}
-		entry, err := volume.index.appendEntry(nil, &record.ID)
-		if err != nil || slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
+		return visit(finished)
+	}
+	return volume.withReopenedFile(fileName{number: coalescing.number}, func(file *sharedFile) error {
+		err := newScanner(volume.codec, file, position{Segment: coalescing.number}).scanRecords(func(record *header, at position) error {
+			current := runRecord{start: int64(at.Offset), end: int64(at.Offset) + record.getRecordBytes(), isBatchStart: record.isBatchStart}
+			if record.action == actionDrop || current.end > coalescing.sizeBytes {
+				return nil
+			}
+			entry, err := volume.index.appendEntry(nil, &record.ID)
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
+				current.liveID = new(record.ID)
+			}
+			isLastTombstone := record.action == actionPut && record.Kind == KindTombstone && !entry.hasKind(KindTombstone)
+			if isLastTombstone || current.liveID != nil && record.getRecordBytes() > maxLiveRecordBytes {
+				return nil
+			}
+			if len(run) == maxRunRecordCount || len(run) > 0 && run[len(run)-1].end != current.start || slices.Contains(coalescing.replayStarts, at) {
+				err = finishRun()
+			}
+			run = append(run, current)
+			return err
+		})
+		if err != nil {
 			return err
 		}
-		if int64(at.Offset) != runEnd || slices.Contains(replayStarts, at) {
-			runs = append(runs, deadRun{void: header{action: actionVoid}, at: at})
-		}
-		run := &runs[len(runs)-1]
-		if length, exists := getVoidLength(end - int64(run.at.Offset)); exists {
-			run.void.length, run.void.isBatchStart = length, run.void.isBatchStart || record.isBatchStart
-		}
-		runEnd = end
-		return nil
+		return finishRun()
 	})
-	return slices.DeleteFunc(runs, func(run deadRun) bool {
-		payload := getPayloadRange(run.at, run.void.getRecordBytes())
-		return payload.end/pageBytes <= (payload.start+pageBytes-1)/pageBytes
-	}), err
+}
+
+// voidDeadRuns frees the runs without a live record that contain a whole page.
+func (coalescing *segmentCoalescing) voidDeadRuns() error {
+	var voids []voidRecord
+	if err := coalescing.scanRuns(0, func(run recordRun) error {
+		if void := coalescing.newVoidRecord(run); countWholePageBytes(coalescing.getFreedRange(void)) > 0 {
+			voids = append(voids, void)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return coalescing.writeVoidRecords(voids...)
+}
+
+// getFreedRange returns the payload of void, and the rest of the last page if void ends the segment.
+func (coalescing *segmentCoalescing) getFreedRange(void voidRecord) byteRange {
+	freed := void.getHole()
+	if freed.end == coalescing.sizeBytes {
+		freed.end = (freed.end + pageBytes - 1) / pageBytes * pageBytes
+	}
+	return freed
+}
+
+// estimateGainBytes returns the space that a hole over run frees, less the holes that erasure punches anyway, and less
+// the copies of the live records with their share of a segment's last page.
+func (coalescing *segmentCoalescing) estimateGainBytes(run recordRun) int64 {
+	var liveBytes, holeBytes int64
+	for _, record := range run {
+		if record.liveID != nil {
+			liveBytes += record.end - record.start
+		} else {
+			holeBytes += countWholePageBytes(byteRange{record.start + headerBytes, record.end})
+		}
+	}
+	copyBytes := liveBytes + liveBytes*pageBytes/coalescing.volume.space.getSegmentBytes()
+	return countWholePageBytes(coalescing.getFreedRange(coalescing.newVoidRecord(run))) - holeBytes - copyBytes
+}
+
+// relocateRun frees a run in steps, if that gains space.
+func (coalescing *segmentCoalescing) relocateRun(run recordRun) error {
+	if coalescing.estimateGainBytes(run) <= 0 {
+		return nil
+	}
+	volume, compaction := coalescing.volume, &coalescing.compaction
+	for count := 0; count < len(run); {
+		maxMoveBytes := volume.getMaxMoveBytes()
+		for ; count < len(run); count++ {
+			if record := run[count]; record.liveID != nil {
+				recordBytes := record.end - record.start
+				if len(compaction.stepIDs) == maxStepVideoCount || len(compaction.stepIDs) > 0 && compaction.stepBytes+recordBytes > maxMoveBytes {
+					break
+				}
+				compaction.stepIDs, compaction.stepBytes = append(compaction.stepIDs, *record.liveID), compaction.stepBytes+recordBytes
+			}
+		}
+		coalescing.movedBytes += compaction.stepBytes
+		if err := compaction.moveStep(); err != nil {
+			return err
+		}
+		volume.index.requireErasureMarks()
+		if err := coalescing.writeVoidRecords(coalescing.newVoidRecord(run[:count])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// voidRecord is the header that replaces the first of a run.
+type voidRecord struct {
+	header
+	at position
+}
+
+func (coalescing *segmentCoalescing) newVoidRecord(run recordRun) voidRecord {
+	return voidRecord{run.getVoid(), position{coalescing.number, uint32(run[0].start)}}
+}
+
+func (void *voidRecord) getHole() byteRange { return getPayloadRange(void.at, void.getRecordBytes()) }
+
+func (coalescing *segmentCoalescing) writeVoidRecords(voids ...voidRecord) error {
+	volume, file := coalescing.volume, coalescing.file
+	if len(voids) == 0 {
+		return nil
+	}
+	if err := volume.markBeforeErasure(coalescing.number); err != nil {
+		return err
+	}
+	for _, void := range voids {
+		if _, err := file.WriteAt(volume.codec.appendHeader(nil, &void.header, void.at), int64(void.at.Offset)); err != nil {
+			return err
+		}
+	}
+	if err := file.SyncData(); err != nil { // Without its void header, a hole would count as lost records.
+		return err
+	}
+	for _, void := range voids {
+		if err := volume.monitor.RunWrite(func() error {
+			if freed := coalescing.getFreedRange(void); punchHole(file.Fd(), freed.start, freed.end-freed.start) == nil {
+				return nil
+			}
+			return zeroRange(file, void.getHole())
+		}); err != nil {
+			return err
+		}
+	}
+	info, err := file.Stat()
+	if err = errors.Join(err, file.SyncData()); err == nil {
+		volume.index.updateSegment(coalescing.number, func(segment *segmentState) { segment.HoleBytes = getHoleBytes(info) })
+	}
+	return err
 }
 
 // dropCoalescedRecords removes the records within voidRanges, which ascend in each segment, from the index of a volume that

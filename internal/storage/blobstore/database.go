@@ -49,6 +49,7 @@ type database struct {
 	isStopping func() bool // ends the retries of waitForResources
 
 	hasNewTables atomic.Bool // since the last call of compactGarbage
+	defersMerges bool        // makes ingestChanges pause compactions, which would fill the disk and fail
 
 	fatalOnce sync.Once
 	fatal     chan struct{} // closed once Pebble has called Fatalf; it may hold its locks for ever
@@ -265,7 +266,7 @@ func (database *database) ingestChanges(writeChanges func(set setFunction)) erro
 		err = database.checkSpace()
 	}
 	if err == nil {
-		database.scheduler.isPaused.Store(false)
+		database.scheduler.isPaused.Store(database.defersMerges)
 		database.hasNewTables.Store(true)
 		err = database.runUntilFatal(func() error { return database.pebble.Ingest(context.Background(), []string{path}) })
 	}
@@ -297,6 +298,21 @@ func (database *database) compactGarbage(isShortOfSpace bool) error {
 		return nil
 	}
 	return markCorruption(err)
+}
+
+// measureTables returns the size of all tables.
+func (database *database) measureTables() (int64, error) {
+	database.mutex.RLock()
+	defer database.mutex.RUnlock()
+	opened := database.pebble
+	if opened == nil {
+		return 0, nil
+	}
+	var metrics *pebble.Metrics
+	if err := database.runUntilFatal(func() error { metrics = opened.Metrics(); return nil }); err != nil {
+		return 0, err
+	}
+	return metrics.Total().TablesSize, nil
 }
 
 // checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.

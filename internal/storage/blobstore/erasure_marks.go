@@ -58,6 +58,15 @@ func (index *index) hasUnloggedDrops() bool {
 	return index.unloggedDropVersion > index.checkpointVersion
 }
 
+// requireErasureMarks treats the sources of the moves since the last checkpoint as unlogged drops. A replay finds no move
+// whose copy was erased later, so it would keep the source.
+func (index *index) requireErasureMarks() {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.unloggedDropVersion = index.version
+	index.tailRecordCount++ // makes a checkpoint due
+}
+
 // markBeforeErasure must follow the selection of the dead ranges.
 func (volume *volume) markBeforeErasure(number uint32) error {
 	if !volume.index.hasUnloggedDrops() {
@@ -100,10 +109,13 @@ func (volume *volume) verifyMarkedSegments(segments []uint32) error {
 			return fmt.Errorf("verify segment=%d: %w", number, err)
 		}
 	}
+	if len(voidRanges) > 0 { // The stored index may still refer to the sources of relocations.
+		volume.index.requireErasureMarks()
+	}
 	return volume.dropCoalescedRecords(voidRanges)
 }
 
-// dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint. It adds each deadRun to voidRanges.
+// dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint. It adds each coalesced run to voidRanges.
 func (volume *volume) dropErasedRecords(number uint32, voidRanges map[uint32][]byteRange) error {
 	file, err := volume.files.openFile(fileName{number: number})
 	if err != nil {

@@ -91,3 +91,16 @@ func (store *DiskStore) PersistCheckpoint(volumeIndex int) error {
 	defer volume.checkpointMutex.Unlock()
 	return volume.index.persistCheckpoint(volume.index.captureCheckpoint())
 }
+
+// HasLogGap reports whether the replay of a volume has skipped bytes.
+func (store *DiskStore) HasLogGap() bool {
+	return slices.ContainsFunc(store.volumes.Load().volumes, func(volume *volume) bool { return volume.hasLogGap })
+}
+
+// CoalesceSegments frees the garbage of every volume as a full one does.
+func (store *DiskStore) CoalesceSegments() (err error) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		err = errors.Join(err, store.coalesceSegments(volume, volume.index.selectSegments(func(*segmentState) bool { return true })))
+	}
+	return err
+}

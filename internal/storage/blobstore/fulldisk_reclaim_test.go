@@ -114,3 +114,65 @@ func TestRestartCountsNoEvictedRecordWhoseHeaderIsFreed(t *testing.T) {
 	harness.expectRecordCount(1)
 	storetest.ExpectRecords(t, harness, records[0])
 }
+
+// The state file records the end of the first fragments, and the void record of all fragments then spans that end.
+func TestReplayStartsInNoVoidRecord(t *testing.T) {
+	t.Parallel()
+	harness, isFull := newFillableDiskHarness(t)
+	harness.StopMaintenance()
+	records := storetest.NewRecords(0, 100, blobstore.KindFragment, 1000)
+	storetest.PutRecords(t, harness, records[:50]...)
+	harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+	storetest.PutRecords(t, harness, records[50:]...)
+	restartStore := func() {
+		harness.restartWith(func() {})
+		harness.StopMaintenance()
+	}
+	isFull.Store(true)
+	restartStore()
+	harness.expectSuccess(harness.Evict(storetest.ListKeys(records[1:])))
+	storetest.ExpectError(t, harness.ReclaimSpace(), blobstore.ErrFull)
+	restartStore()
+	isFull.Store(false)
+	restartStore() // Its checkpoint has the start of the next replay.
+	if harness.HasLogGap() {
+		t.Error("the replay skipped bytes of an intact log")
+	}
+	harness.expectValue("caught up")
+	storetest.ExpectRecords(t, harness, records[0])
+}
+
+// The replay skips the erased copies, so the checkpoint's entries remain, which refer to the relocated sources.
+func TestRestartCountsNoRelocatedRecordWhoseCopyIsErased(t *testing.T) {
+	t.Parallel()
+	var refusesCheckpoints, refusesRecords atomic.Bool
+	harness := newDiskHarness(t, withEraseWithin(1), func(options *blobstore.Options) {
+		options.WrapFileSystem = func(base vfs.FS) vfs.FS {
+			return errorfs.Wrap(base, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && (refusesRecords.Load() || refusesCheckpoints.Load() && !strings.HasSuffix(op.Path, ".segment")) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+	})
+	harness.StopMaintenance()
+	records := storetest.NewRecords(0, 60, blobstore.KindFragment, 1000)
+	storetest.PutRecords(t, harness, records...)
+	var dropped, evicted []blobstore.Key
+	for index := 0; index < len(records); index += 2 {
+		dropped, evicted = append(dropped, records[index].Key), append(evicted, records[index+1].Key)
+	}
+	harness.expectSuccess(errors.Join(harness.Drop(dropped), harness.WriteCheckpoints()))
+	refusesCheckpoints.Store(true)
+	harness.expectSuccess(harness.CoalesceSegments())
+	refusesRecords.Store(true)
+	harness.restartWith(func() {})
+	harness.StopMaintenance()
+	storetest.ExpectError(t, harness.ReclaimSpace(), blobstore.ErrFull) // It erases the sources while no drop is unlogged.
+	harness.expectSuccess(harness.Evict(evicted[1:]))
+	storetest.ExpectError(t, harness.ReclaimSpace(), blobstore.ErrFull)
+	harness.restartWith(func() {})
+	harness.expectRecordCount(1)
+	storetest.ExpectRecords(t, harness, records[1])
+}

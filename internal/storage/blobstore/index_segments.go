@@ -30,8 +30,8 @@ type segmentState struct {
 
 	deadRecords     []deadRecord // unerased, oldest first
 	deadRecordBytes int64
-	// coalescedDeadBytes is SizeBytes-LiveBytes at the last coalesceSegment.
-	coalescedDeadBytes int64
+	// coalescedDeadBytes is SizeBytes-LiveBytes after the last coalesceSegment, and coalescedMoveBytes its maxMoveBytes.
+	coalescedDeadBytes, coalescedMoveBytes int64
 }
 
 func (index *index) updateSegmentLocked(number uint32, update func(*segmentState)) {

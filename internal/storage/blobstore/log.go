@@ -24,6 +24,10 @@ type operation struct {
 	header
 	payload payloadParts
 	entry   *locations // the video's entry on the volume; the commit updates it
+	// isRelocation marks a move whose source is freed at once, so it may take the last free space.
+	isRelocation bool
+	// isForced marks a drop that takes effect even if it cannot be logged.
+	isForced bool
 
 	// Results.
 	at       position

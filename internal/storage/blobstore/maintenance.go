@@ -37,6 +37,7 @@ type maintenanceTimer struct {
 	// Owned by the running function.
 	lastCommitCount uint64
 	lastActivityAt  time.Time
+	lastWarningAt   time.Time
 	tailStartedAt   time.Time // zero if the tail was empty at the last run
 }
 
@@ -99,7 +100,7 @@ func (volume *volume) scheduleMaintenance() {
 	switch {
 	case usage.isTailLong(1):
 		volume.maintenance.requestRun(0)
-	case usage.hasGarbage || usage.needsLocators || !volume.space.ballast.hasSize(volume.getBallastBytes(usage.allocatedBytes)):
+	case usage.hasGarbage || usage.needsLocators || !volume.space.ballast.hasSize(volume.getBallastBytes(&usage)):
 		volume.maintenance.requestRun(reclaimDelay)
 	case volume.index.database.hasNewTables.Load():
 		volume.maintenance.requestRun(idleDelay)
@@ -134,8 +135,8 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	hasViewers := store.options.HasViewers != nil && store.options.HasViewers()
 	err := store.reclaimSpace(volume, isShortOfSpace || isIdle, isShortOfSpace || isIdle && !hasViewers)
 	volume.pacingDeadline = time.Time{}
-	if err == nil { // Otherwise compaction may need the ballast's space.
-		err = volume.restoreBallast()
+	if err == nil || errors.Is(err, errNoMergeSpace) { // Otherwise compaction may need the ballast's space.
+		err = errors.Join(err, volume.restoreBallast())
 	}
 	err = errors.Join(err, loadErr, store.returnOverflow(volume))
 	if isIdle {
@@ -156,7 +157,10 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	switch {
 	case !volume.isHealthy() || store.isClosed.Load():
 	case err != nil:
-		store.logger.Warn("storage maintenance will be retried", "directory", volume.path, "error", err)
+		if now.Sub(timer.lastWarningAt) >= idleDelay { // Refused tombstones request rounds far more often.
+			timer.lastWarningAt = now
+			store.logger.Warn("storage maintenance will be retried", "directory", volume.path, "error", err)
+		}
 		timer.requestRun(idleDelay)
 	default:
 		volume.scheduleMaintenance()

@@ -18,6 +18,7 @@ type mutation struct {
 	queues        [][]*queuedRecord // per volume: records that are not committed yet
 	unusedRecords []queuedRecord    // the rest of one allocation for all videos
 	copyBuffers   []*buffer.Buffer  // hold the payloads of queueCopy until their commit
+	isRelocation  bool              // see operation
 }
 
 type videoState struct {
@@ -128,7 +129,7 @@ func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record
 	}
 	queued := &mutation.unusedRecords[0]
 	mutation.unusedRecords = mutation.unusedRecords[1:]
-	*queued = queuedRecord{operation{header: record, entry: &video.entries[volumeIndex]}, video, volumeIndex}
+	*queued = queuedRecord{operation{header: record, entry: &video.entries[volumeIndex], isRelocation: mutation.isRelocation}, video, volumeIndex}
 	if mutation.queues[volumeIndex] == nil {
 		mutation.queues[volumeIndex] = make([]*queuedRecord, 0, len(mutation.videos))
 	}
@@ -168,7 +169,7 @@ func (volume *volume) commitQueue(queue []*queuedRecord) {
 	for index, queued := range queue {
 		operations[index] = &queued.operation
 	}
-	volume.commitWithBallast(operations)
+	volume.commitAboveHeadroom(operations)
 	volume.limitTail()
 	volume.scheduleMaintenance()
 }
@@ -176,6 +177,9 @@ func (volume *volume) commitQueue(queue []*queuedRecord) {
 // commitForcedDrops commits drops that must take effect even on a full or stalled disk. Those that cannot be
 // logged change only the index, and so are durable with the next checkpoint.
 func (mutation *mutation) commitForcedDrops() (isDurable bool) {
+	for _, record := range slices.Concat(mutation.queues...) {
+		record.isForced = true
+	}
 	records, err := mutation.commitQueues()
 	for _, record := range records {
 		if volume := mutation.volumes[record.volumeIndex]; record.err != nil && volume.isHealthy() {

@@ -92,8 +92,8 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle, skipsDelay bool) er
 			err = fmt.Errorf("compact segment=%d: %w", number, compactErr)
 		}
 	}
-	if errors.Is(err, ErrFull) {
-		err = errors.Join(err, volume.coalesceSegments(due))
+	if errors.Is(err, ErrFull) || volume.isBlockingTombstones() {
+		err = errors.Join(err, store.coalesceSegments(volume, due))
 	}
 	return err
 }
@@ -122,7 +122,7 @@ func (volume *volume) updateSegmentFile(number uint32, update func(vfs.File) err
 func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 	// A compaction that cannot finish frees nothing, and its copies take the space that deletes need.
 	if segment, _ := volume.index.getSegment(number); segment.LiveBytes > 0 && !segment.isDamaged {
-		if err := volume.checkAvailableBytes(segment.LiveBytes + minCheckpointFreeBytes); err != nil {
+		if _, err := volume.checkCheckpointSpace(segment.LiveBytes); err != nil {
 			return err
 		}
 	}
@@ -176,9 +176,10 @@ func (volume *volume) voidRecords(file vfs.File, positions []position) error {
 
 // segmentCompaction empties one segment in steps.
 type segmentCompaction struct {
-	store  *DiskStore
-	volume *volume
-	number uint32
+	store        *DiskStore
+	volume       *volume
+	number       uint32
+	isRelocation bool // see operation
 
 	stepIDs     []videoid.ID
 	stepBytes   int64
@@ -252,6 +253,7 @@ func (compaction *segmentCompaction) moveStep() error {
 		if err := compaction.volume.checkHealthy(); err != nil {
 			return err
 		}
+		mutation.isRelocation = compaction.isRelocation
 		if err := compaction.queueMoves(mutation, slices.Index(mutation.volumes, compaction.volume)); err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ const (
 	actionPut  action = iota // stores the payload that follows the header
 	actionLink               // stores a replica whose payload is in a blob file
 	actionDrop               // removes the record of its key at the target position or before
-	actionVoid               // none: overwrites the header of a dropped record, or the first of a deadRun
+	actionVoid               // none: overwrites the header of a dropped record, or the first of a recordRun
 )
 
 // position is the address of a record in a volume.

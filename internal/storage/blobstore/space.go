@@ -27,11 +27,13 @@ const (
 
 // spaceBudget is the space accounting of one volume.
 type spaceBudget struct {
-	device       vfs.DeviceID              // of the file system
-	limitBytes   atomic.Int64              // the configured limit or the last measured size, whichever is smaller
-	pendingBytes atomic.Int64              // admitted writes and staged replicas that the index does not count yet
-	cachedUsage  atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
-	ballast      ballast
+	device          vfs.DeviceID              // of the file system
+	limitBytes      atomic.Int64              // the configured limit or the last measured size, whichever is smaller
+	pendingBytes    atomic.Int64              // admitted writes and staged replicas that the index does not count yet
+	cachedUsage     atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
+	ballast         ballast
+	headroom        relocationHeadroom
+	lacksMergeSpace atomic.Bool // the last checkpoint was postponed
 }
 
 type diskUsage struct {
@@ -47,7 +49,7 @@ func (budget *spaceBudget) getSegmentBytes() int64 {
 }
 
 // freeSpace is what a volume can accept before pending writes. A negative value is a deficit.
-// Commit markers, tombstones, drops, compaction and checkpoints are not limited: the reserve is for them.
+// Commit markers, tombstones, drops, compaction and checkpoints may use the reserve, down to the limits of headroom.go.
 type freeSpace struct {
 	unreservedBytes int64
 	replicaBytes    int64 // unreservedBytes less the space that demotion needs

@@ -100,7 +100,7 @@ func (replayer *replayer) checkSkippedBytes(records *scanner) {
 func (replayer *replayer) compareWithDocuments() {
 	index, start := replayer.volume.index, replayer.start
 	replayer.checkRecordedEnds(position{Segment: math.MaxUint32})
-	index.alignWithDocuments(replayer.latest, replayer.listRecordedTailEnds())
+	index.alignWithDocuments(replayer.latest, replayer.listRecordedTailEnds(), replayer.contiguousEnds)
 	// contiguousEnds is valid for listTailEnds only if it was measured from the LogEnd that the checkpoint file has.
 	if _, isReplayed := replayer.contiguousEnds[start.Segment]; isReplayed && replayer.latest.LogEnd.isBefore(start) {
 		replayer.contiguousEnds[start.Segment] = 0
@@ -110,12 +110,15 @@ func (replayer *replayer) compareWithDocuments() {
 
 // alignWithDocuments keeps a replay from moving the end of the log back over compacted segments or erased records.
 // It makes a checkpoint due if latest does not describe the log. The index is not shared yet.
-func (index *index) alignWithDocuments(latest checkpointDocument, tailEnds []position) {
+func (index *index) alignWithDocuments(latest checkpointDocument, tailEnds []position, contiguousEnds map[uint32]uint32) {
 	for _, end := range append(slices.Clip(tailEnds), latest.LogEnd) {
 		if index.summary.LogEnd.isBefore(end) {
 			index.summary.LogEnd, index.summary.LastFile = end, max(index.summary.LastFile, end.Segment)
 		}
 	}
+	// A void record may span an end that the state file recorded earlier, and no replay can start inside a record.
+	logEnd := &index.summary.LogEnd
+	logEnd.Offset = max(logEnd.Offset, contiguousEnds[logEnd.Segment])
 	isOutdated := func(end position) bool {
 		segment, _ := index.getSegment(end.Segment)
 		return segment.LiveBytes == 0 || segment.SizeBytes < int64(end.Offset)

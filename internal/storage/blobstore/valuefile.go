@@ -66,7 +66,7 @@ func (directory directory) readValueFile(name string) (valueFile, error) {
 // writeValueFile returns the errors of Store. Values can wait, so they leave the last space of a disk to deletes.
 func (volume *volume) writeValueFile(name string, content []byte) error {
 	return volume.handleError(volume.runInterruptibly(func() error {
-		if err := volume.checkAvailableBytes(int64(len(content)) + tombstoneOnlyBytes); err != nil {
+		if err := volume.checkAvailableBytes(int64(len(content)) + volume.getTombstoneHeadroomBytes()); err != nil {
 			return fmt.Errorf("directory=%q: %w: %w", volume.path, ErrFull, err)
 		}
 		if err := volume.checkExists(identityFileName); err != nil { // A wiped directory stays untouched.

@@ -22,6 +22,13 @@ func (store *DiskStore) Put(records []Record) []error {
 			remaining = append(remaining, index)
 		}
 	}
+	store.putRecords(records, remaining, errs)
+	store.retryTombstones(records, errs)
+	return errs
+}
+
+// putRecords stores records[index], and sets errs[index], for each index of remaining.
+func (store *DiskStore) putRecords(records []Record, remaining []int, errs []error) {
 	// Each further attempt follows a failed commit, and avoids the volumes that refused one.
 	refusals := make([]error, len(store.specs))
 	for attempt := 0; attempt < len(store.specs) && len(remaining) > 0; attempt++ {
@@ -40,7 +47,6 @@ func (store *DiskStore) Put(records []Record) []error {
 			break
 		}
 	}
-	return errs
 }
 
 // putBatch is one attempt to store the records of a Put.

@@ -12,6 +12,6 @@
 
 **Cost.** A crash on a full disk with unlogged drops may add one scan of that volume's index to the start.
 
-**Limit.** A run must contain a whole page, so isolated deletions of records under 8 kB may free nothing until more of their neighbors are deleted.
+**Limit.** A run must contain a whole page, so isolated deletions of records under 8 kB freed nothing until [live records were relocated too](full-disk-refused-deletes.md).
 
 **Tests.** `TestDeletesFreeSpaceWithoutCheckpoint`, `TestRestartCountsNoEvictedRecordWhoseHeaderIsFreed`.

@@ -72,13 +72,28 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store coalesces no run across the start of a replay", storeDirectory + "coalesce.go",
-			"|| slices.Contains(replayStarts, at)", "",
+			"|| slices.Contains(coalescing.replayStarts, at)", "",
 			"TestDeletesFreeSpaceWithoutCheckpoint",
 		},
 		{
 			"the store counts no coalesced record whose drop is unlogged", storeDirectory + "coalesce.go",
 			"len(voidRanges) == 0", "true",
 			"TestRestartCountsNoEvictedRecordWhoseHeaderIsFreed",
+		},
+		{
+			"the store counts no relocated record whose copy is erased", storeDirectory + "coalesce.go",
+			"volume.index.requireErasureMarks()", "",
+			"TestRestartCountsNoRelocatedRecordWhoseCopyIsErased",
+		},
+		{
+			"the store frees a live record only after relocating it", storeDirectory + "coalesce.go",
+			"err := compaction.moveStep()", "err := error(nil)",
+			"TestRestartCountsNoRelocatedRecordWhoseCopyIsErased",
+		},
+		{
+			"the store starts no replay inside a void record", storeDirectory + "truncation.go",
+			"max(logEnd.Offset, contiguousEnds[logEnd.Segment])", "max(logEnd.Offset, 0)",
+			"TestReplayStartsInNoVoidRecord",
 		},
 		{
 			"the store returns an overflowed replica only while it is the live record", storeDirectory + "overflow.go",

@@ -1,0 +1,168 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A delete takes space before it frees any, and a small record frees a page only after its live neighbors have moved.
+// So the last free space of a disk has two tiers. Every write but a tombstone leaves the tombstone headroom, and
+// tombstones leave the relocation headroom, in which coalesce.go moves those neighbors.
+
+const (
+	minTombstoneHeadroomBytes = 64 << 10
+	// recordsPerHeadroomTombstone makes the tombstone headroom last until the garbage is worth a compaction.
+	recordsPerHeadroomTombstone = 16
+	maxRelocationHeadroomBytes  = 32 << 10
+
+	// A Put repeats the tombstones that lack space for maxReclamationWait, in batches that fit into one page.
+	maxReclamationWait       = 2 * time.Second
+	reclamationRetryInterval = 20 * time.Millisecond
+	maxRetriedTombstoneCount = pageBytes / headerBytes
+
+	// indexEntryBytes estimates the size of an entry in a table of the index.
+	indexEntryBytes = 110
+	// maxIndexMergeBytes estimates the output of the largest merge of tables.
+	maxIndexMergeBytes = 128 << 20
+)
+
+// errNoMergeSpace postpones a checkpoint. The volume still accepts records.
+var errNoMergeSpace = fmt.Errorf("%w for a merge of the index", ErrFull)
+
+// relocationHeadroom admits the tombstones of a volume without a ballast.
+type relocationHeadroom struct {
+	pendingBytes atomic.Int64
+	// isAvailable lets one commit use the headroom, because reclamation needs more garbage to free any space.
+	isAvailable atomic.Bool
+}
+
+// getDeletionBytes returns the space for the tombstones of a fraction of the records.
+func (volume *volume) getDeletionBytes(usage *volumeUsage) int64 {
+	recordCount := usage.RecordCounts[KindReplica] + usage.RecordCounts[KindFragment] + usage.RecordCounts[KindCommitMarker]
+	return min(recordCount*headerBytes/recordsPerHeadroomTombstone, volume.space.getSegmentBytes()/2)
+}
+
+func (volume *volume) getTombstoneHeadroomBytes() int64 {
+	return max(minTombstoneHeadroomBytes, volume.getDeletionBytes(new(volume.index.getUsage())))
+}
+
+func (volume *volume) getRelocationHeadroomBytes() int64 {
+	return min(maxRelocationHeadroomBytes, volume.getDeletionBytes(new(volume.index.getUsage())))
+}
+
+// hasFullBallast reports whether the ballast alone covers both headrooms.
+func (volume *volume) hasFullBallast() bool {
+	return volume.space.ballast.sizeBytes.Load() >= volume.getBallastBytes(new(volume.index.getUsage()))
+}
+
+func (volume *volume) hasSpaceOnlyForTombstones() bool {
+	return volume.checkAvailableBytes(volume.getTombstoneHeadroomBytes()) != nil
+}
+
+// isBlockingTombstones reports a volume whose tombstones have reached the relocation headroom, or soon will.
+func (volume *volume) isBlockingTombstones() bool {
+	return !volume.hasFullBallast() && volume.checkAvailableBytes(volume.getRelocationHeadroomBytes()+2*pageBytes) != nil
+}
+
+func isTombstoneWrite(op *operation) bool { return op.action == actionPut && op.Kind == KindTombstone }
+
+// freesPage reports a tombstone whose video has a record on the volume that frees a page without any relocation.
+func freesPage(op *operation) bool {
+	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old location) bool { return old.blob != 0 || old.payloadBytes >= 2*pageBytes })
+}
+
+// leavesHeadroom reports whether operations may be committed. pendingBytes includes them.
+func (volume *volume) leavesHeadroom(operations []*operation, pendingBytes int64) bool {
+	switch {
+	case operations[0].isRelocation || slices.ContainsFunc(operations, freesPage):
+		return true
+	case !slices.ContainsFunc(operations, isTombstoneWrite):
+		return !volume.hasSpaceOnlyForTombstones()
+	}
+	headroomBytes := volume.getRelocationHeadroomBytes()
+	return headroomBytes < 2*pageBytes || !volume.maintenance.isStarted() || volume.checkAvailableBytes(headroomBytes+pendingBytes) == nil ||
+		len(operations) <= maxRetriedTombstoneCount && volume.space.headroom.isAvailable.Swap(false)
+}
+
+// commitAboveHeadroom is commitWithBallast, unless operations would take the headroom that they must leave.
+func (volume *volume) commitAboveHeadroom(operations []*operation) {
+	// Only a checkpoint frees the space of a drop, and the drops of a tiny video take more than its delete frees.
+	if operations[0].isForced && volume.space.lacksMergeSpace.Load() {
+		failOperations(operations, errNoMergeSpace)
+		return
+	}
+	if !volume.hasFullBallast() {
+		recordBytes := int64(len(operations)) * headerBytes
+		pendingBytes := volume.space.headroom.pendingBytes.Add(recordBytes)
+		defer volume.space.headroom.pendingBytes.Add(-recordBytes)
+		isAdmitted := volume.leavesHeadroom(operations, pendingBytes)
+		if !isAdmitted && !volume.space.ballast.isReleased.Load() {
+			volume.releaseBallast()
+			isAdmitted = volume.leavesHeadroom(operations, pendingBytes)
+		}
+		if !isAdmitted {
+			failOperations(operations, ErrFull)
+			return
+		}
+	}
+	volume.commitWithBallast(operations)
+}
+
+// retryTombstones repeats the tombstones among records whose errs are ErrFull, while maintenance may free space for them.
+func (store *DiskStore) retryTombstones(records []Record, errs []error) {
+	var refused []int
+	for index, err := range errs {
+		if records[index].Kind == KindTombstone && errors.Is(err, ErrFull) {
+			refused = append(refused, index)
+		}
+	}
+	if len(refused) == 0 {
+		return
+	}
+	for deadline := time.Now().Add(maxReclamationWait); len(refused) > 0; {
+		batch := refused[:min(len(refused), maxRetriedTombstoneCount)]
+		store.putRecords(records, slices.Clone(batch), errs)
+		if !slices.ContainsFunc(batch, func(index int) bool { return errors.Is(errs[index], ErrFull) }) {
+			refused = refused[len(batch):]
+		} else if time.Now().After(deadline) || !store.requestReclamation() || !store.sleepUnlessClosed(reclamationRetryInterval) {
+			return
+		}
+	}
+}
+
+// requestReclamation starts the maintenance of the full volumes that have records, and reports whether there are any.
+func (store *DiskStore) requestReclamation() (isRequested bool) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		if volume.space.ballast.isReleased.Load() && volume.hasRecords() && volume.maintenance.isStarted() {
+			volume.maintenance.requestRun(reclamationRetryInterval)
+			isRequested = true
+		}
+	}
+	return isRequested
+}
+
+// checkCheckpointSpace fails unless a checkpoint fits after copiedBytes of records. Its table is garbage until Pebble
+// merges it, which takes the space of the live entries again. canMerge reports that space, which is required once the
+// tables exceed those entries by a quarter: they would otherwise take all that deletes free.
+func (volume *volume) checkCheckpointSpace(copiedBytes int64) (canMerge bool, err error) {
+	usage := volume.index.getUsage()
+	counts := &usage.RecordCounts
+	liveBytes := (2*counts[KindReplica] + max(counts[KindFragment], counts[KindCommitMarker]) + counts[KindTombstone]) * indexEntryBytes
+	tableBytes := min(usage.tailRecordCount*indexEntryBytes, liveBytes)
+	requiredBytes := copiedBytes + tableBytes + volume.getTombstoneHeadroomBytes()
+	mergeErr := volume.checkAvailableBytes(requiredBytes + min(liveBytes, maxIndexMergeBytes))
+	if mergeErr == nil {
+		return true, nil
+	}
+	storedBytes, err := volume.index.database.measureTables()
+	if err != nil {
+		return false, err
+	}
+	if storedBytes+tableBytes > liveBytes*5/4+minCheckpointFreeBytes {
+		return false, fmt.Errorf("%w: %s", errNoMergeSpace, mergeErr.Error()) // Its ENOSPC would release the ballast.
+	}
+	return false, volume.checkAvailableBytes(requiredBytes)
+}

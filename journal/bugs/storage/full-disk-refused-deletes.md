@@ -1,0 +1,24 @@
+# Deletes of small videos used up the reserve, and were then refused
+
+**Found** by an independent test of the storage fixes.
+
+**Symptom.** Videos of 2 kB had filled disks of 16 MiB. After an eighth of them were deleted in random order, every volume had 0 bytes free, and all further deletes got `503`, also after a restart.
+
+**Cause.** Tombstones, drops and checkpoints could take the last byte. Compaction then lacked space, and coalescing found no page that held only dead records.
+Compaction also lost space: below about 12% of garbage, its checkpoint took more than it freed, and Pebble had no space to merge the tables.
+
+**Fix.**
+
+- Coalescing relocates the live records between dead ones in steps, and punches a hole behind each step. That needs a few pages and no checkpoint.
+- Other writes leave a headroom to tombstones, and tombstones leave one to relocation. A tombstone waits for reclamation instead of taking that.
+- The ballast grows with the number of records, so that it covers both when another program fills the disk.
+- Checkpoints stop once their unmerged tables would take what deletes free.
+
+**Rejected.** A tombstone that overwrites a dead header needs no space, but frees none, and release 0.5.0 would not replay it.
+
+**Cost.** The ballast takes up to 12 bytes per record. A delete on a full disk can wait 2 s. While checkpoints stop, a restart replays a longer tail and verifies the relocated segments.
+
+**Limits.** Each emptied segment keeps one page until a checkpoint. With fragments of 33 bytes on a disk of 6 MiB, whose segments have 96 KiB, all 17,160 deletes succeeded, but freed only 0.4 MB.
+A disk that an earlier release has left with 0 bytes and no ballast needs a few free pages from the operator.
+
+**Test.** `TestDeletesOfSmallVideosFreeAFullDisk`.
