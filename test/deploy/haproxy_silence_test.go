@@ -3,12 +3,13 @@
 package deploy
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
-	"os"
-	"strings"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -49,48 +49,162 @@ func TestHAProxyRepeatsNoOverlappingSlowReads(t *testing.T) {
 	})
 }
 
-// sendToHungNode sends one request through HAProxy. The first node that receives it answers nothing from then on.
-func sendToHungNode(t *testing.T, method, path string, timeout time.Duration) error {
-	var checkCount atomic.Int64
-	var hungNodeName atomic.Pointer[string]
-	proxyURL := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
-		checkCount.Add(1)
-		if request.URL.Path == path {
-			hungNodeName.CompareAndSwap(nil, &nodeName)
-		}
-		if hungName := hungNodeName.Load(); hungName != nil && *hungName == nodeName {
-			<-t.Context().Done()
-		}
-	}).withMockRoutes().startPlainHAProxy()
-	waitUntilAtLeast(t, &checkCount, 30)
-	var body io.Reader
-	if method == http.MethodPost {
-		body = strings.NewReader("video")
+// hangingNodes are mock nodes, of which the first that receives a request for path answers nothing while it is in hungNodeName.
+type hangingNodes struct {
+	t             *testing.T
+	path          string
+	regionsStatus int
+
+	checkCount, receivedCount atomic.Int64
+	hungNodeName              atomic.Pointer[string]
+}
+
+func (nodes *hangingNodes) blockIfHung(nodeName string) {
+	hungName := nodes.hungNodeName.Load()
+	for hungName != nil && *hungName == nodeName && wait.Sleep(nodes.t.Context(), 10*time.Millisecond) {
+		hungName = nodes.hungNodeName.Load()
 	}
-	request, err := http.NewRequest(method, proxyURL+path, body)
+}
+
+// waitUntilEnded hangs a node with request, until that gets its status within timeout. On a busy machine the response
+// may be late, and a check that the node answers just after the arrival makes it a request in progress, which may wait.
+func (nodes *hangingNodes) waitUntilEnded(proxyURL string, request hungRequest, minCheckCount int64, timeout time.Duration) {
+	testcluster.WaitUntil(nodes.t, "the request ends", func() error {
+		nodes.hungNodeName.Store(nil)
+		nodes.checkCount.Store(0)
+		waitUntilAtLeast(nodes.t, &nodes.checkCount, minCheckCount)
+		nodes.receivedCount.Store(0)
+		status, err := sendWithTimeout(nodes.t, request.method, proxyURL+request.path, request.bodyBytes, timeout)
+		if receivedCount := nodes.receivedCount.Load(); request.expectedStatus != http.StatusOK && receivedCount > 1 {
+			nodes.t.Fatalf("a write was repeated: receivedCount=%d", receivedCount)
+		}
+		if err == nil && status != request.expectedStatus {
+			return fmt.Errorf("status=%d expectedStatus=%d", status, request.expectedStatus)
+		}
+		return err
+	})
+}
+
+func (nodes *hangingNodes) serveRequest(nodeName string, writer http.ResponseWriter, request *http.Request) {
+	nodes.checkCount.Add(1)
+	if request.URL.Path == nodes.path {
+		nodes.receivedCount.Add(1)
+		nodes.hungNodeName.CompareAndSwap(nil, &nodeName)
+	}
+	nodes.blockIfHung(nodeName)
+	if request.URL.Path == "/healthz/regions" {
+		writer.WriteHeader(nodes.regionsStatus)
+	}
+	body, _ := io.ReadAll(request.Body)
+	_, _ = io.WriteString(writer, nodeName+string(body))
+}
+
+// sendWithTimeout returns the response's status. It accepts one that precedes the end of the body.
+func sendWithTimeout(t *testing.T, method, url string, bodyBytes int, timeout time.Duration) (status int, err error) {
+	request, err := http.NewRequest(method, url, bytes.NewReader(make([]byte, bodyBytes)))
 	testcluster.Require(t, err)
 	response, err := (&http.Client{Timeout: timeout}).Do(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if response.StatusCode != http.StatusOK {
-		t.Errorf("status=%d, expected 200", response.StatusCode)
+	return response.StatusCode, response.Body.Close()
+}
+
+// hungRequest is a request whose node hangs as it arrives.
+type hungRequest struct {
+	method, path   string
+	bodyBytes      int
+	expectedStatus int
+}
+
+// checkHungRequests expects each response within 5 s, also in an isolated region.
+func checkHungRequests(t *testing.T, requests map[string]hungRequest) {
+	for name, request := range requests {
+		for _, regionsStatus := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+			t.Run(fmt.Sprint(name, "/", regionsStatus), func(t *testing.T) {
+				t.Parallel()
+				nodes := &hangingNodes{t: t, path: request.path, regionsStatus: regionsStatus}
+				nodes.waitUntilEnded(newMockSite(t, nodes.serveRequest).withMockRoutes().startPlainHAProxy(), request, 30, 5*time.Second)
+			})
+		}
 	}
-	return response.Body.Close()
 }
 
 func TestHAProxyMovesADeleteOffAHungNode(t *testing.T) {
 	t.Parallel()
-	// A check that the node answers just after the delete's arrival makes it a request in progress, which may wait.
-	testcluster.WaitUntil(t, "a delete moves", func() error { return sendToHungNode(t, http.MethodDelete, mockVideoPath, 5*time.Second) })
+	checkHungRequests(t, map[string]hungRequest{"delete": {http.MethodDelete, mockVideoPath, 0, http.StatusOK}})
 }
 
-// Health checks remove the node within 3 s.
+func TestHAProxyMovesOtherIdempotentRequestsOffAHungNode(t *testing.T) {
+	t.Parallel()
+	checkHungRequests(t, map[string]hungRequest{
+		"verification": {http.MethodGet, mockVideoPath + "/verification", 0, http.StatusOK},
+		"read URL":     {http.MethodPost, "/v1/read-urls", 200, http.StatusOK},
+		"upload URL":   {http.MethodPost, "/v1/upload-urls", 0, http.StatusOK},
+	})
+}
+
+// The node may have stored the upload, so it cannot move. The large one fills the socket buffers.
 func TestHAProxyEndsAnUploadOnAHungNode(t *testing.T) {
 	t.Parallel()
-	violation := sendToHungNode(t, http.MethodPost, "/v1/videos", 5*time.Second)
-	if violation != nil && !os.IsTimeout(violation) {
-		t.Fatalf("err=%v, expected a timeout", violation)
+	checkHungRequests(t, map[string]hungRequest{
+		"small": {http.MethodPost, "/v1/videos", 5, http.StatusBadGateway},
+		"large": {http.MethodPost, "/v1/videos", 32 << 20, http.StatusBadGateway},
+	})
+}
+
+// One client connection sends them all, so HAProxy could reuse a connection to each node.
+func TestHAProxySendsNoUploadToAHungTLSNode(t *testing.T) {
+	t.Parallel()
+	nodes := &hangingNodes{t: t, regionsStatus: http.StatusOK}
+	proxyURL := "http://" + newTLSMockSite(t, nodes.blockIfHung, nodes.serveRequest).startHAProxy(" ssl crt", " #", "verify required", "verify none #")
+	sendUploads := func() {
+		for index := range 20 {
+			findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	sendUploads()
+	nodes.hungNodeName.Store(new(findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")))
+	sendUploads()
+}
+
+// A node that drains fails its health checks, and then refuses their connections, while it ends its requests.
+func TestHAProxyKeepsASlowUploadOnAStoppingNode(t *testing.T) {
+	t.Parallel()
+	// On a busy machine a node may answer nothing for 2.5 s, which rightly ends the upload.
+	testcluster.WaitUntil(t, "the upload succeeds", func() error {
+		site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+		for name := range site.nodeAddresses {
+			site.nodeAddresses[name] = startStoppingServer(t, 2*time.Second).Listener.Addr().String()
+		}
+		return checkSlowUpload(t, site.startPlainHAProxy())
+	})
+}
+
+// startStoppingServer returns a server that drains from its first upload on, closes its listener after drainPeriod,
+// and answers the upload after 5 s.
+func startStoppingServer(t *testing.T, drainPeriod time.Duration) *httptest.Server {
+	var isDraining atomic.Bool
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			isDraining.Store(true)
+			time.AfterFunc(drainPeriod, func() { _ = server.Config.Shutdown(t.Context()) })
+			wait.Sleep(t.Context(), 5*time.Second)
+		} else if isDraining.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func checkSlowUpload(t *testing.T, proxyURL string) error {
+	status, err := sendWithTimeout(t, http.MethodPost, proxyURL+"/v1/videos", 5, time.Minute)
+	if err == nil && status != http.StatusOK {
+		return fmt.Errorf("status=%d, expected 200", status)
+	}
+	return err
 }

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
@@ -34,7 +35,7 @@ func startS3HAProxy(t *testing.T, hostName string, serveRequest http.HandlerFunc
 	// A change of the user would clear the parent-death signal.
 	// adaptConfiguration refuses "example.com" in lower case, and HAProxy ignores the case.
 	path := site.adaptConfiguration("deploy/haproxy/s3.cfg",
-		"bind :443", "bind "+address, "user haproxy\n    group haproxy", "nbthread 2",
+		"bind :443", "bind "+address, "abns@${.FILE}", "abns@"+address, "user haproxy\n    group haproxy", "nbthread 2",
 		"/etc/haproxy/s3.pem", cluster.PrivateCA.ServerPath, "/etc/haproxy/s3-ca.crt", caPath,
 		"verifyhost s3.example.com", "verifyhost "+strings.ToUpper(hostName),
 		"s3-0.example.com:7480", gateway.Listener.Addr().String(), "s3-1.example.com", strings.Repeat("a", 64)+".invalid")
@@ -90,4 +91,36 @@ func TestS3HAProxyPassesTheLargestMetadata(t *testing.T) {
 		fmt.Fprint(writer, "content")
 	})
 	testcluster.WaitUntil(t, "a read succeeds", func() error { return fetchThroughS3Proxy(cluster, proxyURL, "content") })
+}
+
+// startPlainS3HAProxy runs deploy/haproxy/s3.cfg without TLS, and returns its URL.
+func startPlainS3HAProxy(site proxySite, firstAddress, secondAddress string) (url string) {
+	address := site.allocateAddress()
+	path := site.adaptConfiguration("deploy/haproxy/s3.cfg",
+		":443 ssl", address+" #", "abns@${.FILE}", "abns@"+address, "user haproxy\n    group haproxy", "nbthread 2",
+		"default-server ssl", "#", "verifyhost s3.example.com", "", "s3-0.example.com:7480", firstAddress, "s3-1.example.com:7480", secondAddress)
+	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
+}
+
+func TestS3HAProxyEndsARequestOnAHungGateway(t *testing.T) {
+	t.Parallel()
+	for method, expectedStatus := range map[string]int{http.MethodGet: http.StatusOK, http.MethodPut: http.StatusBadGateway} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			nodes := &hangingNodes{t: t, path: "/videos/clip"}
+			site := newMockSite(t, nodes.serveRequest)
+			proxyURL := startPlainS3HAProxy(site, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"])
+			nodes.waitUntilEnded(proxyURL, hungRequest{method, nodes.path, 0, expectedStatus}, 8, 6*time.Second)
+		})
+	}
+}
+
+func TestS3HAProxyKeepsASlowWriteOnAStoppingGateway(t *testing.T) {
+	t.Parallel()
+	// On a busy machine a gateway may answer no check for 2.5 s, which rightly ends the write.
+	testcluster.WaitUntil(t, "the write succeeds", func() error {
+		site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+		startGateway := func() string { return startStoppingServer(t, 0).Listener.Addr().String() }
+		return checkSlowUpload(t, startPlainS3HAProxy(site, startGateway(), startGateway()))
+	})
 }

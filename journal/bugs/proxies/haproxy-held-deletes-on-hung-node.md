@@ -11,7 +11,7 @@ The removal took two intervals of 300 ms, 1 s on a pooled connection, and 2 s in
 
 **Cost.** A check that needs a new connection has 500 ms less.
 
-**Still open.** An upload, a verification or a request for a signed URL that reaches the node before its removal waits for up to 10 minutes. `TestHAProxyEndsAnUploadOnAHungNode` is the expected failure.
+**Fixed [later](haproxy-held-uploads-on-hung-node.md).** An upload, a verification or a request for a signed URL that reaches the node before its removal waited for up to 10 minutes.
 Two remedies were considered and not tried. A new connection for each upload would cost a TLS handshake, and help no plain node. `on-marked-down shutdown-sessions` would also end the uploads of a draining node.
 
 **Test.** `TestHAProxyMovesADeleteOffAHungNode`.
