@@ -30,6 +30,8 @@ Now a verification gets the grace period of any handshake, a controller stops on
 
 **Second wrong guess.** The node's own dial was taken as proof in both directions. [It is neither](bugs/membership/own-dial-decided-the-fence.md), so a node whose heartbeats are not accepted now also asks a sample of its peers.
 
+**Third wrong guess.** Only callers were verified. [An idle connection still led to the former process](bugs/membership/idle-connection-led-to-former-process.md), so that now expires its inbound connections.
+
 ## Costs and limits
 
 - The first call between two runs that have no connection in the other direction waits three more round trips. That was not measured on a large cluster.

@@ -23,7 +23,7 @@ type runningHandler struct {
 	isListed, isFinished bool // guarded by source.handlerMutex
 }
 
-func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
+func (source *inbound) startHandler(loop *eventloop.Loop, request message, now instant) {
 	transport := source.transport
 	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addActivity() {
 		transport.handlerCount.Add(-1)
@@ -31,7 +31,7 @@ func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
 		source.sendError(loop, request.callID, errOverloaded)
 		return
 	}
-	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
+	handler := &runningHandler{source: source, request: request, startedAt: now}
 	source.peer.recordCall(handler.startedAt)
 	if handler.isAdmitted() {
 		handler.dispatchRequest(loop)

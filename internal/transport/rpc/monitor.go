@@ -65,6 +65,7 @@ func (monitor *monitor) run(ctx context.Context, transport *Transport) {
 			return
 		}
 		now := transport.readClock()
+		transport.expiry.recordMonitorRun(now)
 		if lateness := now - deadline; lateness > timerSlack {
 			monitor.pauseTotal.Add(int64(lateness))
 		}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"context"
 	"fmt"
 	"time"
@@ -105,7 +106,12 @@ func (target *outbound) handleMessage(loop *eventloop.Loop, incoming message) er
 			target.scheduleFlush(loop)
 		} else if refusal := parseRefusal(err.Error()); refusal != nil {
 			err = refusal
+			if errors.Is(refusal, ErrSuperseded) {
+				target.transport.expiry.recordSupersession(target.transport.readClock())
+			}
 			target.transport.options.OnRefusal(target.peer.name)
+		} else if err.Error() == ErrFenced.Error() {
+			target.transport.RefreshLocation(target.peer.name)
 		}
 		target.completeCall(loop, incoming.callID, Response{Epoch: incoming.epoch, Err: err})
 	case framePong:

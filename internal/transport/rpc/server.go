@@ -130,7 +130,12 @@ func (source *inbound) handleMessage(loop *eventloop.Loop, incoming message) err
 			source.dropMessage(incoming.callID)
 			return nil
 		}
-		source.startHandler(loop, incoming)
+		now := source.transport.readClock()
+		if source.transport.expiry.hasExpired(source.acceptedAt, now) {
+			incoming.releaseBudget()
+			return errConnectionExpired
+		}
+		source.startHandler(loop, incoming, now)
 	case frameExpire:
 		if source.cancelHandler(incoming.callID, time.Duration(incoming.epoch)) {
 			source.enqueueControl(incoming.header)

@@ -29,6 +29,7 @@ type Transport struct {
 	loops       *eventloop.Group
 	workers     workers.Pool
 	monitor     monitor
+	expiry      inboundExpiry
 
 	// networkContext ends before handlerContext, so that no handler's shutdown error is sent.
 	networkContext, handlerContext context.Context
