@@ -1022,6 +1022,7 @@ components:
               leader: {type: string}
               problem: {type: string, description: Why the controller refuses changes}
               needs_recovery: {type: boolean}
+              clock_millis: {type: integer, format: int64, description: "The controller's time, against which it checks the deadline of a change"}
               raft_term: {type: integer, description: It changes with each election}
               is_excluded: {type: boolean, description: "It has reached a leader for 10 s or more, without voting under one"}
               disk:

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -33,6 +34,8 @@ type Source interface {
 	VerifyVideo(ctx context.Context, id string) error
 	// ConfirmNotDeleted also succeeds for a video that the cluster has lost.
 	ConfirmNotDeleted(ctx context.Context, id string) error
+	// GetNodeTime rounds down to seconds.
+	GetNodeTime(ctx context.Context) (time.Time, error)
 }
 
 type exporter struct {
@@ -66,7 +69,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	if err != nil {
 		return summary, err
 	}
-	if err := exporter.s3.fixTime(ctx); err != nil {
+	if err := exporter.s3.fixTime(ctx, source); err != nil {
 		return Summary{}, err
 	}
 	batch := newBatch(ctx, options)

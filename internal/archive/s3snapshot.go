@@ -20,7 +20,7 @@ import (
 const (
 	// markerBytes is the size of the journal videos that each batch deletes, also while collection is paused. No name needs one.
 	markerBytes = 135
-	// gatewayClockSkew is by how much the time in a journal video may precede this machine's.
+	// gatewayClockSkew is by how much the time in a journal video may precede a node's.
 	gatewayClockSkew = 3 * time.Second
 	// nodeClockSkew is by how much the time in an ID may exceed that in the journal video which names it.
 	nodeClockSkew = time.Minute
@@ -41,9 +41,25 @@ func isS3Content(id videoid.ID) bool {
 	return id.GetMediaType().IsS3() && (id.GetMediaType() != videoid.MediaTypeS3Journal || id.GetSizeBytes() != markerBytes)
 }
 
-func (snapshot *s3Snapshot) fixTime(ctx context.Context) error {
+// fixTime takes the later of this machine's time and a node's. A time that precedes the gateways' would make a rebuild
+// omit acknowledged changes, and one that follows it would include changes that the export may have only in part.
+func (snapshot *s3Snapshot) fixTime(ctx context.Context, source Source) error {
 	snapshot.time = time.Now().UTC().Truncate(time.Millisecond)
-	if snapshot.hasVideos.Load() && !wait.Sleep(ctx, gatewayClockSkew) {
+	if !snapshot.hasVideos.Load() {
+		return nil
+	}
+	nodeTime, err := source.GetNodeTime(ctx)
+	if err != nil {
+		return err
+	}
+	if snapshot.time.Sub(nodeTime) > gatewayClockSkew+time.Second {
+		return fmt.Errorf("this machine's clock is ahead of a node's, so the time of the S3 names is unknown: synchronize them: localTime=%s nodeTime=%s",
+			snapshot.time.Format(time.RFC3339), nodeTime.UTC().Format(time.RFC3339))
+	}
+	if nodeTime.After(snapshot.time) {
+		snapshot.time = nodeTime.UTC().Add(time.Second) // The node's time is rounded down.
+	}
+	if !wait.Sleep(ctx, snapshot.time.Sub(nodeTime)+gatewayClockSkew) {
 		return context.Cause(ctx)
 	}
 	return nil

@@ -159,3 +159,22 @@ func TestFirstPartHasAllS3Videos(t *testing.T) {
 		testsupport.RequireSuccess(t, VerifyFile(getVideoPath(second.directory, extent), extent))
 	})
 }
+
+type skewedCluster struct {
+	*mockCluster
+	offset time.Duration
+}
+
+func (cluster skewedCluster) GetNodeTime(context.Context) (time.Time, error) {
+	return time.Now().Add(cluster.offset).Truncate(time.Second), nil
+}
+
+func TestS3TimeDoesNotFollowASlowExporter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := harness{t, t.TempDir()}
+		source, _, _ := newS3Cluster()
+		expectedTime := getCurrentTime().Add(81 * time.Second)
+		h.checkExport(skewedCluster{source, 80500 * time.Millisecond}, Summary{Copied: 2, Tombstones: 1, S3Time: expectedTime}, "")
+		h.checkExport(skewedCluster{source, -80 * time.Second}, Summary{}, "synchronize")
+	})
+}

@@ -35,10 +35,10 @@ func recordReply(operation *audit.Operation, reply protocol.ChangeReply) {
 
 func (c *controller) handleAuditedChange(ctx context.Context, node string, message protocol.ChangeMessage) protocol.ChangeReply {
 	if !message.Apply {
-		return c.handleChange(ctx, message.ChangeRequest, message.Leadership)
+		return c.handleChange(ctx, message)
 	}
 	operation := c.startOperation(protocol.ActionChange, node, message.Caller, message.ChangeRequest)
-	reply := c.handleChange(ctx, message.ChangeRequest, message.Leadership)
+	reply := c.handleChange(ctx, message)
 	recordReply(operation, reply)
 	return reply
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
 	"github.com/coralreel/coralreel/internal/control/controller/liveness"
@@ -16,7 +17,8 @@ import (
 const maxChangeAttemptCount = 5
 
 // handleChange plans an operator's change, and commits it if the request says so.
-func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRequest, leadership protocol.Leadership) protocol.ChangeReply {
+func (c *controller) handleChange(ctx context.Context, message protocol.ChangeMessage) protocol.ChangeReply {
+	request := message.ChangeRequest
 	if request.HasRemovals() || request.Settings.GetStripeWidth() != nil {
 		if err := c.waitForHeartbeats(ctx); err != nil {
 			return refuseChange(protocol.RefusalUnavailable, err)
@@ -24,9 +26,9 @@ func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRe
 	}
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
-	reply := c.attemptChange(ctx, request, leadership)
+	reply := c.attemptChange(ctx, message)
 	for attempt := 1; attempt < maxChangeAttemptCount && reply.Refusal == protocol.RefusalConflict && request.Epoch == nil; attempt++ {
-		reply = c.attemptChange(ctx, request, leadership)
+		reply = c.attemptChange(ctx, message)
 	}
 	return reply
 }
@@ -55,7 +57,8 @@ func (c *controller) beginChange(ctx context.Context) (*session, *clustermap.Map
 	return active, current, err
 }
 
-func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest, leadership protocol.Leadership) protocol.ChangeReply {
+func (c *controller) attemptChange(ctx context.Context, message protocol.ChangeMessage) protocol.ChangeReply {
+	request, leadership := message.ChangeRequest, message.Leadership
 	responsive := c.lastRound.Load().responsive // beginChange covers the epochs of these nodes.
 	active, current, err := c.beginChange(ctx)
 	isUnverified := errors.Is(err, errUnverified)
@@ -95,7 +98,15 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	if actual := (protocol.Leadership{Generation: active.generation, RaftTerm: active.GetStatus().Term}); leadership.RaftTerm != 0 && actual != leadership {
 		return refuseChange(protocol.RefusalElection, errors.New("the controllers have elected a leader since the request, so nothing has changed: repeat it"))
 	}
+	if message.DeadlineMillis != 0 && c.readClockMillis() > message.DeadlineMillis {
+		return refuseChange(protocol.RefusalElection, errors.New("the request has passed its deadline, so nothing has changed: repeat it"))
+	}
 	return c.commitChange(ctx, active, current, next, plan)
+}
+
+// readClockMillis returns protocol.ControllerState.ClockMillis.
+func (c *controller) readClockMillis() int64 {
+	return c.startedAt.UnixMilli() + time.Since(c.startedAt).Milliseconds()
 }
 
 // commitChange answers with plan once next has replaced current.

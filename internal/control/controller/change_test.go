@@ -38,3 +38,24 @@ func testChangeOfEndedLeadershipIsRefused(t *testing.T, cluster *controltest.Clu
 	}
 	toggleDemotion(t, cluster)
 }
+
+// A cut link delivers the request after its sender has reported an unknown outcome, under the same leader.
+func testChangePastItsDeadlineIsRefused(t *testing.T, cluster *controltest.Cluster) {
+	var reply protocol.ChangeReply
+	cluster.WaitUntil("a controller decides", func() bool {
+		report := cluster.GetStatus().Controllers[0]
+		if report.ClockMillis == 0 {
+			return false
+		}
+		message := protocol.ChangeMessage{
+			ChangeRequest: protocol.ChangeRequest{IsDemotionPaused: new(true), Apply: true}, DeadlineMillis: report.ClockMillis - 1,
+		}
+		var err error
+		reply, err = protocol.Call[protocol.ChangeReply](t.Context(), cluster.Nodes["east-0"].Transport, report.Name, protocol.MethodChange, time.Minute, message)
+		return err == nil && reply.Refusal != protocol.RefusalUnavailable
+	})
+	if reply.Refusal != protocol.RefusalElection {
+		t.Fatalf("reply=%+v, expected refusal=%s", reply, protocol.RefusalElection)
+	}
+	toggleDemotion(t, cluster)
+}

@@ -37,6 +37,7 @@ func TestClusterScenarios(t *testing.T) {
 		"two wiped need recovery":        testTwoWipedNeedRecovery,
 		"failed recovery is repeated":    testFailedRecoveryIsRepeated,
 		"late change is refused":         testChangeOfEndedLeadershipIsRefused,
+		"expired change is refused":      testChangePastItsDeadlineIsRefused,
 		"all wiped need recovery":        testAllWipedNeedRecovery,
 		"all initialized again":          testAllInitializedAgain,
 		"leader supersedes generation":   func(t *testing.T, cluster *controltest.Cluster) { testOldGenerationIsSuperseded(t, cluster, 0) },

@@ -281,7 +281,7 @@ func (c *controller) getState() protocol.ControllerState {
 		return state
 	}
 	status, round := active.GetStatus(), c.lastRound.Load()
-	state.RaftTerm = status.Term
+	state.RaftTerm, state.ClockMillis = status.Term, c.readClockMillis()
 	state.Role, state.Leader, state.NeedsRecovery = protocol.RoleFollower, status.Leader, active.isBehind.Load()
 	switch {
 	case status.IsLeader:

@@ -25,6 +25,8 @@ const (
 	electionTimeout = 10 * time.Second
 	retryInterval   = 250 * time.Millisecond
 	changeTimeout   = 60 * time.Second
+	// commitPeriod is the time after its choice within which a controller may commit a change.
+	commitPeriod = 20 * time.Second
 )
 
 // refusalError is a failure of an admin request, with its HTTP status.
@@ -151,8 +153,15 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
 		}
 	}
-	buildMessage := func(leadership protocol.Leadership) any {
-		return protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller, Leadership: leadership}
+	buildMessage := func(report ControllerReport) any {
+		message := protocol.ChangeMessage{
+			ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller,
+			Leadership: protocol.Leadership{Generation: report.Epoch.GetGeneration(), RaftTerm: report.RaftTerm},
+		}
+		if report.ClockMillis != 0 {
+			message.DeadlineMillis = report.ClockMillis + commitPeriod.Milliseconds()
+		}
+		return message
 	}
 	plan, err := a.callController(ctx, protocol.MethodChange, buildMessage, request.AcceptDataLoss)
 	if err == nil && plan.IsApplied && (request.RemoveController != "" || request.MoveController != nil) {
@@ -164,7 +173,7 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 // callController sends a request to one controller. It repeats it only after protocol.RefusalElection: a change whose
 // outcome is unknown is never repeated.
 func (a *Agent) callController(
-	ctx context.Context, method uint8, buildRequest func(protocol.Leadership) any, acceptsUnverified bool,
+	ctx context.Context, method uint8, buildRequest func(ControllerReport) any, acceptsUnverified bool,
 ) (protocol.ChangePlan, error) {
 	const maxAttemptCount = 3
 	caller, err := a.getCaller()
@@ -179,9 +188,12 @@ func (a *Agent) callController(
 			return protocol.ChangePlan{}, err
 		}
 		controller = report.Name
-		request := buildRequest(protocol.Leadership{Generation: report.Epoch.GetGeneration(), RaftTerm: report.RaftTerm})
+		request, deadline := buildRequest(report), time.Now().Add(commitPeriod)
 		reply, err = protocol.Call[protocol.ChangeReply](ctx, caller, controller, method, changeTimeout, request)
 		if err != nil {
+			if message, isChange := request.(protocol.ChangeMessage); isChange && message.Apply {
+				wait.Sleep(ctx, time.Until(deadline))
+			}
 			return protocol.ChangePlan{}, fmt.Errorf("controller=%s did not answer, so the outcome is unknown; check `coralreel cluster show`: %w", controller, err)
 		}
 	}

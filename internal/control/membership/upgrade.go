@@ -143,7 +143,7 @@ func (a *Agent) prepareAndCommit(ctx context.Context, caller rpc.Caller, members
 			upgrade.FormatVersion, formatMemberNames(failures), firstName, failures[firstName])
 	}
 	upgrade.Caller = audit.GetOperation(ctx).Caller
-	committed, err := a.callController(ctx, protocol.MethodUpgrade, func(protocol.Leadership) any { return upgrade }, false)
+	committed, err := a.callController(ctx, protocol.MethodUpgrade, func(ControllerReport) any { return upgrade }, false)
 	return committed.NextEpoch, err
 }
 

@@ -9,7 +9,10 @@ A `remove` that was committed so late had an outdated check of the records, and 
 **Fix.** A request names the generation and the Raft term under which its node chose the controller. The controller compares them after it has read the map, and its commit fails if the map has changed since that read.
 The node repeats a request that is refused for this reason.
 
-**Cost.** None. A controller that hangs between that comparison and its proposal can still commit later, but only while the map is unchanged, so it overrides nothing.
+**The first fix was incomplete.** A second independent test cut the link to the leader, which kept its term. The kernel delivered the request when the link returned.
+A request now also has a deadline on the controller's own clock, 20 s after the report by which the node chose it. The node reports an unknown outcome only after that deadline.
+
+**Cost.** A change whose controller fails takes 20 s to fail. A controller that hangs between that comparison and its proposal can still commit later, but only while the map is unchanged, so it overrides nothing.
 That window is the encoding of one map, and no test has hit it.
 
-**Tests.** The scenario "late change is refused" of `TestClusterScenarios`.
+**Tests.** The scenarios "late change is refused" and "expired change is refused" of `TestClusterScenarios`.

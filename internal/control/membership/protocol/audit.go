@@ -15,6 +15,9 @@ type ChangeMessage struct {
 	Caller audit.Caller `json:"caller"`
 	// Leadership is the one under which the sender chose the controller. Release 0.5.0 omits it.
 	Leadership Leadership `json:"leadership,omitzero"`
+	// DeadlineMillis is the ControllerState.ClockMillis after which the controller commits nothing, or 0. The sender
+	// reports an unknown outcome only after it, because a cut link can deliver the request at any later time.
+	DeadlineMillis int64 `json:"deadline_millis,omitempty"`
 }
 
 // Leadership identifies one leader's period. A controller that hangs reads its requests after their senders have

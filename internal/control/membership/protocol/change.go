@@ -115,7 +115,7 @@ type Refusal string
 const (
 	RefusalInvalid     Refusal = "invalid"
 	RefusalConflict    Refusal = "conflict" // the map is not at ChangeRequest.Epoch
-	RefusalElection    Refusal = "election" // nothing was committed, because ChangeMessage.Leadership has ended
+	RefusalElection    Refusal = "election" // nothing was committed, because the Leadership or the deadline of a ChangeMessage has ended
 	RefusalUnavailable Refusal = "unavailable"
 )
 

@@ -110,6 +110,8 @@ type ControllerState struct {
 	Leader string           `json:"leader,omitempty"`
 	// RaftTerm changes with each election.
 	RaftTerm uint64 `json:"raft_term,omitempty"`
+	// ClockMillis is the controller's time, which no adjustment of its machine's clock changes. Release 0.5.0 omits it.
+	ClockMillis int64 `json:"clock_millis,omitempty"`
 	// Problem says why the controller refuses changes. It is empty if it accepts them.
 	Problem string `json:"problem,omitempty"`
 	// NeedsRecovery is true if etcd holds an older map than some process does.
