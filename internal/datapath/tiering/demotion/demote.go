@@ -50,6 +50,8 @@ type demotion struct {
 	replicas    clustermap.SlotSet // Candidates that had a replica then.
 	neededSlots clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
 	votes       []slotVote         // Those of markers.
+
+	previousReplicas clustermap.SlotSet // Moving slots whose previous holder had a replica. Only a forced demotion finds them.
 }
 
 // coordinator runs one batch under one view.
@@ -177,6 +179,9 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		}
 	}
 	coordinator.excludePinnedVideos(ctx, videos)
+	if coordinator.isForced {
+		coordinator.commitOnPreviousHolders(ctx, filterVideos(videos, func(*demotion) bool { return true }))
+	}
 }
 
 func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.CommitResponse, error) {

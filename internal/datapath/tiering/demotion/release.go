@@ -37,16 +37,12 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			return videos[index].replicas &^ videos[index].neededSlots
 		},
 		BuildRequest: func(node clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.ReleaseRequest {
-			request := &wire.ReleaseRequest{Lease: coordinator.leases[node], Verified: make([]wire.VerifiedFragments, len(targets))}
+			request := &wire.ReleaseRequest{Lease: coordinator.leases[node], Verified: make([]wire.VerifiedFragments, 0, len(targets))}
 			for position, target := range targets {
-				request.Verified[position] = wire.VerifiedFragments{
+				videos[target.Index].appendRelease(request, wire.VerifiedFragments{
 					ID: ids[position], Slots: locationsByVideo[target.Index].Fragments, IsLastRelease: videos[target.Index].neededSlots == 0,
 					CountsDemotion: selectCountingSlot(view, videos[target.Index]).Has(target.Slot),
-				}
-				if awaitRecord := videos[target.Index].awaitRecord; awaitRecord != nil { // For all videos of a batch, or none.
-					request.ResetsHeat = true
-					request.Verified[position].PinVersion = awaitRecord().Record.GetHighestVersion()
-				}
+				})
 			}
 			return request
 		},
@@ -62,6 +58,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
 		}
 	}
+	coordinator.releaseOnPreviousHolders(ctx, videos, locationsByVideo)
 	coordinator.detectUnreportedPins(ctx, videos)
 	var misplaced []wire.VerifiedFragments
 	for index, video := range videos {
@@ -87,6 +84,15 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	}
 }
 
+// appendRelease adds the video's verified fragments to request, with the version of the demotion that ends its pins.
+func (video *demotion) appendRelease(request *wire.ReleaseRequest, verified wire.VerifiedFragments) {
+	if video.awaitRecord != nil { // For all videos of a batch, or none.
+		request.ResetsHeat = true
+		verified.PinVersion = video.awaitRecord().Record.GetHighestVersion()
+	}
+	request.Verified = append(request.Verified, verified)
+}
+
 // verifyStripes has the fragment holders read their fragments back. The first pass counts answers, so it may skip a
 // slow holder for one that lacks its fragment. The second waits for the skipped holders of such a stripe.
 func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid.ID) []peer.RecordLocations {
@@ -109,6 +115,7 @@ func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid
 	for index, late := range peer.InspectRecordsUntilSufficient(ctx, view, ids, getSkipped, isSufficient, true, replicate.GetBulkOptions()) {
 		locationsByVideo[index].Fragments |= late.Fragments
 	}
+	coordinator.addPreviousFragments(ctx, ids, locationsByVideo)
 	return locationsByVideo
 }
 
