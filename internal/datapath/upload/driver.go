@@ -162,8 +162,9 @@ func (transfer *transfer) getReceivers() []clustermap.NodeIndex {
 	return slices.Clone(transfer.machine.receivers)
 }
 
-func (transfer *transfer) hasParkedTargets() bool {
+// hasChunkHolders reports whether a successor can read the chunks that the source has released from some node.
+func (transfer *transfer) hasChunkHolders() bool {
 	transfer.mutex.Lock()
 	defer transfer.mutex.Unlock()
-	return transfer.machine.parked != 0
+	return transfer.machine.parked != 0 || !transfer.machine.body.canReplay && len(transfer.machine.sources) > 0
 }

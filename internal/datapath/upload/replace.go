@@ -64,7 +64,7 @@ func (machine *machine) handlePoll(current conditions) {
 	if added != 0 && machine.canStartReplacements(current, late) {
 		machine.startReplacements(added, current.now)
 	}
-	if !machine.canSucceed(current) {
+	if !machine.canSucceed(current) && !machine.awaitsChunkHolder(current) {
 		machine.recordUnresponsiveHolders(current)
 		machine.failStoring()
 	}
@@ -195,6 +195,13 @@ func (machine *machine) canSucceed(current conditions) bool {
 		}
 	}
 	return machine.isDurable(expected) && !machine.isOverdue(final.acknowledged|final.pending, now) && !machine.isRefusalDue(current)
+}
+
+// awaitsChunkHolder reports whether a transfer that cannot succeed must wait for its first seal, while it may still be restarted.
+// A target has no readable chunks during its seal, and the gateway has released them.
+func (machine *machine) awaitsChunkHolder(current conditions) bool {
+	return !machine.body.canReplay && len(machine.sources) == 0 && machine.parked == 0 && machine.original&current.responsive != 0 &&
+		current.now.Sub(machine.body.endedAt) < restartTimeout
 }
 
 // isRefusalDue reports whether the time for a refusal ends now, while disks stall and more than one region has faults.

@@ -48,7 +48,7 @@ func (uploader *Uploader) runTransfers(
 			restartCount, avoided = 0, peer.Failures{}
 		}
 		next := current.successor
-		if maps.Copy(avoided, failures); errors.Is(err, ErrNotDurable) && (source.canReplay() || current.hasParkedTargets()) &&
+		if maps.Copy(avoided, failures); errors.Is(err, ErrNotDurable) && (source.canReplay() || current.hasChunkHolders()) &&
 			(time.Since(source.readAt) < restartTimeout || hasFullNode && !hasSeveralStalls(avoided)) {
 			next = draw(ctx, avoided)
 		}
@@ -144,6 +144,9 @@ func (transfer *transfer) readBackChunk(ctx context.Context, index int) chunk {
 		if kept.data == nil && wasSent {
 			kept.data = previous.fetchStagedChunk(ctx, parked, index)
 		}
+		if kept.data == nil {
+			kept.data = previous.fetchSealedChunk(ctx, index)
+		}
 		if kept.data != nil {
 			return chunk{kept.data, kept.owner.Retain()}
 		}
@@ -176,6 +179,31 @@ func (transfer *transfer) fetchStagedChunk(ctx context.Context, slots clustermap
 			response, err := peer.Call(ctx, view, transfer.getNode(slot), wire.ReadStagedChunk, request, options)
 			if err == nil && videoid.ComputeDigest(response.Data) == transfer.source.digests[index] {
 				return response.Data
+			}
+		}
+	}
+	return nil
+}
+
+// fetchSealedChunk returns a verified chunk from a node that has stored the video under this transfer's ID, or nil. It asks
+// the gateway's region first.
+func (transfer *transfer) fetchSealedChunk(ctx context.Context, index int) []byte {
+	transfer.mutex.Lock()
+	finalStep, sources := transfer.finalStep, slices.Clone(transfer.machine.sources)
+	transfer.mutex.Unlock()
+	for _, isLocal := range []bool{true, false} {
+		for _, node := range sources {
+			if view := finalStep.view; (view.Nodes[node].Region == view.Region) != isLocal || !view.IsResponsive(node) {
+				continue
+			}
+			request := &wire.ReadChunksRequest{Range: wire.ChunkRange{ID: finalStep.request.ID, First: index, Count: 1}, Priority: wire.PriorityStarted}
+			response, err := peer.Call(ctx, finalStep.view, node, wire.ReadChunks, request, peer.Options{Class: rpc.ClassBulk, Timeout: minWriteTimeout})
+			if err != nil {
+				continue
+			}
+			data := slices.Concat(response.Chunks...)
+			if response.Release(); videoid.ComputeDigest(data) == transfer.source.digests[index] {
+				return data
 			}
 		}
 	}

@@ -114,7 +114,7 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 		}
 		receiversByID[id] = current.getReceivers()
 		switch {
-		case current.hasParkedTargets(): // A tombstone would free the chunks that a successor reads.
+		case current.hasChunkHolders(): // A tombstone would free the chunks that a successor reads.
 			retainedIDs = append(retainedIDs, id)
 		case !uploader.aborts.abortUpload(id):
 			undeletedIDs = append(undeletedIDs, id)
