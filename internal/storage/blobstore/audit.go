@@ -70,7 +70,8 @@ func (volume *volume) auditSegmentFiles() error {
 	return nil
 }
 
-// needsCompaction reports a segment that is shorter than the index says, or cannot be erased on a full disk.
+// needsCompaction reports a segment whose size differs from that in the index, or that cannot be erased on a full disk.
+// A restore that has outlasted the previous process leaves records in no index, which only compaction erases.
 func (volume *volume) needsCompaction(number uint32) (bool, error) {
 	name := fileName{number: number}.String()
 	info, err := volume.fileSystem.Stat(volume.getPath(name))
@@ -78,8 +79,8 @@ func (volume *volume) needsCompaction(number uint32) (bool, error) {
 		return false, err
 	}
 	segment, _ := volume.index.getSegment(number)
-	if isShort := info.Size() < segment.SizeBytes; isShort || !volume.shouldRewriteSegments {
-		return isShort, nil
+	if hasOtherSize := info.Size() != segment.SizeBytes; hasOtherSize || !volume.shouldRewriteSegments {
+		return hasOtherSize, nil
 	}
 	return volume.isCopyOnWrite(name)
 }

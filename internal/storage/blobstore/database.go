@@ -48,6 +48,7 @@ type database struct {
 	onError    func(error) // receives the errors of Pebble's background goroutines
 	isStopping func() bool // ends the retries of waitForResources
 
+	windows      windowCache
 	hasNewTables atomic.Bool // since the last call of compactGarbage
 	defersMerges bool        // makes ingestChanges pause compactions, which would fill the disk and fail
 

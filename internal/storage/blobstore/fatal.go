@@ -84,7 +84,11 @@ func (fileSystem indexFileSystem) Open(name string, options ...vfs.OpenOption) (
 	if err != nil {
 		return nil, err
 	}
-	return &checkedFile{file, name, fileSystem.badSectors}, nil
+	checked := &checkedFile{file, name, fileSystem.badSectors}
+	if strings.HasSuffix(name, tableSuffix) {
+		return &tableFile{checkedFile: checked, cache: &fileSystem.logger.database.windows}, nil
+	}
+	return checked, nil
 }
 
 // Create implements vfs.FS.

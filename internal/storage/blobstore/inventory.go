@@ -100,10 +100,9 @@ func (store *DiskStore) ListReplicas() (entries []Entry, isComplete bool, err er
 	for _, volume := range healthy {
 		ids = volume.index.appendReplicaIDs(ids)
 	}
-	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
 	isComplete = true
 	var buffer inlineRecords
-	for _, id := range slices.Compact(ids) {
+	for _, id := range sortUniqueIDs(ids) {
 		entry := Entry{ID: id, HasReplica: true}
 		for _, volume := range healthy {
 			records, isKnown := volume.index.appendEntryFromMemory(buffer[:0], &id, 0)

@@ -245,8 +245,7 @@ func (compaction *segmentCompaction) addToStep(id videoid.ID, recordBytes int64)
 
 // moveStep moves whatever the step's videos still have in the segment, and drops what is corrupt.
 func (compaction *segmentCompaction) moveStep() error {
-	slices.SortFunc(compaction.stepIDs, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
-	ids := slices.Compact(compaction.stepIDs)
+	ids := sortUniqueIDs(compaction.stepIDs)
 	compaction.stepIDs, compaction.stepBytes = nil, 0
 	var lostKeys []Key
 	err := compaction.store.mutateVideos(ids, func(mutation *mutation) error {

@@ -34,7 +34,9 @@ func (store *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID
 	if shouldScan {
 		err = store.reconcileAllVideos(set)
 	} else {
-		err = store.reconcileVideos(set, suspectIDs)
+		endSweep := set.beginSweep()
+		err = store.reconcileVideos(set, sortUniqueIDs(suspectIDs))
+		endSweep()
 	}
 	if err != nil {
 		set.requestReconciliation()
@@ -87,6 +89,7 @@ func (set *volumeSet) requestReconciliation() {
 
 // reconcileAllVideos continues after a group that fails, because on a full disk every drop takes effect but is an error.
 func (store *DiskStore) reconcileAllVideos(set *volumeSet) (firstErr error) {
+	defer set.beginSweep()()
 	for _, group := range set.listGroups() {
 		if store.isClosed.Load() {
 			return errClosed
@@ -123,8 +126,9 @@ func (store *DiskStore) reconcileVideos(set *volumeSet, ids []videoid.ID) (err e
 // dropConflictingRecords drops nothing unless the number of healthy volumes still equals healthyCount, because
 // a volume that has failed meanwhile may hold the copy that was selected to stay.
 func (mutation *mutation) dropConflictingRecords(healthyCount int) (err error) {
+	verified := mutation.verifyMemberCopies()
 	for _, video := range mutation.videos {
-		err = errors.Join(err, mutation.queueConflictingDrops(video))
+		err = errors.Join(err, mutation.queueConflictingDrops(video, verified))
 	}
 	if mutation.countHealthy() != healthyCount {
 		return errVolumesChanged
@@ -136,7 +140,7 @@ func (mutation *mutation) dropConflictingRecords(healthyCount int) (err error) {
 }
 
 // queueConflictingDrops leaves each kind of the video's records on one volume, and only the tombstone if there is one.
-func (mutation *mutation) queueConflictingDrops(video *videoState) (err error) {
+func (mutation *mutation) queueConflictingDrops(video *videoState, verified map[recordCopy]bool) (err error) {
 	isDeleted := video.findKind(KindTombstone) >= 0
 	for kind := range Kind(KindCount) {
 		copies := mutation.listCopies(video, kind)
@@ -145,8 +149,8 @@ func (mutation *mutation) queueConflictingDrops(video *videoState) (err error) {
 			for _, stored := range copies {
 				mutation.queueDrop(video, stored.volumeIndex, stored.location)
 			}
-		case len(copies) > 0 && copies[0].volumeIndex != copies[len(copies)-1].volumeIndex:
-			err = errors.Join(err, mutation.mergeCopies(video, copies))
+		case spansVolumes(copies):
+			err = errors.Join(err, mutation.mergeCopies(video, copies, verified))
 		}
 	}
 	return err
@@ -165,7 +169,7 @@ func (mutation *mutation) listCopies(video *videoState, kind Kind) (copies []rec
 	for rank := range mutation.volumes {
 		volumeIndex := mutation.getVolumeIndex(&video.id, kind, rank)
 		for _, record := range video.entries[volumeIndex] {
-			if record.kind == kind && mutation.store.state.isMember(mutation.volumes[volumeIndex]) {
+			if record.kind == kind && mutation.isOnMember(recordCopy{record, volumeIndex}) {
 				copies = append(copies, recordCopy{record, volumeIndex})
 			} else if record.kind == kind {
 				returning = append(returning, recordCopy{record, volumeIndex})
@@ -175,13 +179,59 @@ func (mutation *mutation) listCopies(video *videoState, kind Kind) (copies []rec
 	return append(copies, returning...)
 }
 
+func spansVolumes(copies []recordCopy) bool {
+	return len(copies) > 0 && copies[0].volumeIndex != copies[len(copies)-1].volumeIndex
+}
+
+func (mutation *mutation) isOnMember(stored recordCopy) bool {
+	return mutation.store.state.isMember(mutation.volumes[stored.volumeIndex])
+}
+
+// verifyMemberCopies returns the intact ones among the short records of members that a returning volume has too. Repair has
+// written them in about the order of their IDs, so few reads cover them. mergeCopies verifies the others, and reports errors.
+func (mutation *mutation) verifyMemberCopies() (verified map[recordCopy]bool) {
+	var keys []Key
+	var candidates []recordCopy
+	var located []locatedRecord
+	for _, video := range mutation.videos {
+		for kind := range Kind(KindCount) {
+			copies := mutation.listCopies(video, kind)
+			if len(copies) == 0 || mutation.isOnMember(copies[len(copies)-1]) {
+				continue
+			}
+			for _, stored := range copies {
+				if volume := mutation.volumes[stored.volumeIndex]; mutation.isOnMember(stored) && volume.isShortRecord(stored.location) {
+					located = append(located, locatedRecord{stored.location, volume, len(keys)})
+					keys, candidates = append(keys, stored.getKey(video.id)), append(candidates, stored)
+				}
+			}
+		}
+	}
+	files := reopenedFiles{}
+	defer files.releaseAll()
+	isIntact, _ := verifyShortRecords(files, located, keys)
+	verified = map[recordCopy]bool{}
+	for index, stored := range candidates {
+		verified[stored] = isIntact[index]
+	}
+	return verified
+}
+
 // mergeCopies verifies copies, which have one kind, and leaves one intact copy of each key on the first volume
 // that has an intact copy. It queues drops for the others. If none is intact it keeps copies[0], which the
 // scrubber later reports as lost.
-func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy) (err error) {
+func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy, verified map[recordCopy]bool) (err error) {
 	var intact []recordCopy
 	for _, stored := range copies {
-		if err := mutation.volumes[stored.volumeIndex].verifyRecord(nil, &video.id, stored.location); err == nil {
+		isReplaced := !mutation.isOnMember(stored) && slices.ContainsFunc(intact, func(kept recordCopy) bool {
+			return kept.fragment == stored.fragment && mutation.isOnMember(kept)
+		})
+		if isReplaced { // It is dropped whether or not it is intact.
+			continue
+		}
+		if verified[stored] {
+			intact = append(intact, stored)
+		} else if err := mutation.volumes[stored.volumeIndex].verifyRecord(nil, &video.id, stored.location); err == nil {
 			intact = append(intact, stored)
 		} else if !errors.Is(err, ErrCorrupt) {
 			return err

@@ -127,6 +127,7 @@ func (volume *volume) discardIndex() error {
 }
 
 func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) {
+	defer volume.index.database.windows.beginSweep()()
 	if err := volume.index.database.openReadOnly(); err != nil {
 		if isShortage(err) || errors.Is(err, errIndexFatal) {
 			return result, err
@@ -211,6 +212,13 @@ type replayer struct {
 	latest checkpointDocument
 	// contiguousEnds has, per replayed segment, the offset of the first byte after latest.LogEnd that no valid header covers.
 	contiguousEnds map[uint32]uint32
+	// pending has the scanned records that are not applied yet, so that one sweep of the index finds all their entries.
+	pending []scannedRecord
+}
+
+type scannedRecord struct {
+	header
+	at position
 }
 
 // newReplayer also gives the index what the documents of the volume say about its log.
@@ -240,7 +248,7 @@ func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) erro
 			return fmt.Errorf("replay segment=%d: %w", number, err)
 		}
 	}
-	return nil
+	return replayer.applyPendingRecords()
 }
 
 func (replayer *replayer) replaySegment(from position) error {
@@ -254,6 +262,7 @@ func (replayer *replayer) replaySegment(from position) error {
 	if err != nil {
 		return err
 	}
+	volume.knownFiles.addReplayedSegment(info)
 	volume.index.updateSegment(from.Segment, func(segment *segmentState) {
 		segment.isDamaged = info.Size() < int64(from.Offset)
 		segment.SizeBytes, segment.HoleBytes = info.Size(), getHoleBytes(info)
@@ -284,23 +293,56 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 	if volume.isStoreClosed.Load() {
 		return errClosed
 	}
-	entry, err := volume.index.appendEntry(nil, &record.ID)
-	if err != nil {
+	if isIntact, err := replayer.isRecordIntact(records, record, at); err != nil || !isIntact {
 		return err
 	}
-	if isIntact, err := replayer.isPayloadIntact(records, record, at, entry); err != nil || !isIntact {
-		return err
-	}
-	volume.index.applyOperations([]*operation{{header: *record, entry: &entry, at: at}})
-	replayer.replayedCount++
-	volume.recordReplayedTombstone(record)
-	if canSupersedeRemotely(record) {
-		replayer.suspectIDs = append(replayer.suspectIDs, record.ID)
-	}
-	if volume.index.getUsage().tailRecordCount < maxReplayRecordCount {
+	replayer.pending = append(replayer.pending, scannedRecord{*record, at})
+	if volume.index.getUsage().tailRecordCount+int64(len(replayer.pending)) < maxReplayRecordCount {
 		return nil
 	}
+	if err := replayer.applyPendingRecords(); err != nil {
+		return err
+	}
 	return replayer.writeIntermediateCheckpoint(records, at)
+}
+
+func (replayer *replayer) applyPendingRecords() error {
+	volume, pending := replayer.volume, replayer.pending
+	replayer.pending = pending[:0]
+	var loaded map[videoid.ID]locations
+	for position := range pending {
+		record := &pending[position]
+		if volume.isStoreClosed.Load() {
+			return errClosed
+		}
+		// Memory has every entry that has changed since loaded was read.
+		entry, isKnown := volume.index.appendEntryFromMemory(nil, &record.ID, allKinds)
+		if !isKnown && loaded == nil {
+			var ids []videoid.ID
+			for _, remaining := range pending[position:] {
+				ids = append(ids, remaining.ID)
+			}
+			var err error
+			if loaded, err = volume.index.loadEntries(ids); err != nil {
+				return err
+			}
+		}
+		if !isKnown {
+			entry = loaded[record.ID]
+		}
+		if isIntact, err := replayer.isBlobIntact(record, entry); err != nil {
+			return err
+		} else if !isIntact {
+			continue
+		}
+		volume.index.applyOperations([]*operation{{header: record.header, entry: &entry, at: record.at}})
+		replayer.replayedCount++
+		volume.recordReplayedTombstone(&record.header)
+		if canSupersedeRemotely(&record.header) {
+			replayer.suspectIDs = append(replayer.suspectIDs, record.ID)
+		}
+	}
+	return nil
 }
 
 // writeIntermediateCheckpoint bounds the memory of a rebuild that has reached scannedEnd, and lets a restart resume it.
@@ -324,29 +366,37 @@ func (replayer *replayer) writeIntermediateCheckpoint(records *scanner, scannedE
 	return volume.index.persistCheckpoint(captured)
 }
 
-// isPayloadIntact reports false for a torn, corrupt or reclaimed record, which must not replace the older one in entry.
-func (replayer *replayer) isPayloadIntact(records *scanner, record *header, at position, entry locations) (bool, error) {
+// isRecordIntact reports false for a torn, corrupt or reclaimed record, which must not replace an older one.
+func (replayer *replayer) isRecordIntact(records *scanner, record *header, at position) (bool, error) {
 	volume := replayer.volume
-	if record.action == actionDrop || record.action == actionVoid {
+	switch record.action {
+	case actionPut:
+		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
+		return classifyVerification(payload.verifyBlocks(records, volume.buffers, volume.getMaxReadBytes()))
+	case actionLink:
+		// The number must not be used again while this record exists, even though its blob is gone.
+		volume.index.summary.LastFile = max(volume.index.summary.LastFile, record.argument)
+		return replayer.blobs[record.argument], nil
+	default:
 		return record.action == actionDrop, nil
 	}
-	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
-	var err error
-	if record.action == actionPut {
-		err = payload.verifyBlocks(records, volume.buffers, volume.getMaxReadBytes())
-	} else {
-		// The number must not be used again while this record exists, even though its blob is gone.
-		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.number)
-		// A blob is fsynced before its link record is written, so its existence normally suffices. Its blocks are
-		// verified only if it is a copy, or the link would replace older, a replica in another file.
-		older, hasOlder := entry.findRecord(KindReplica, 0)
-		if needsVerification := volume.isCopy || hasOlder && older.blob != name.number; !replayer.blobs[name.number] || !needsVerification {
-			return replayer.blobs[name.number], nil
-		}
-		err = volume.withReopenedFile(name, func(file *sharedFile) error {
-			return payload.verifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
-		})
+}
+
+// isBlobIntact reports true for a record without a blob. A blob is fsynced before its link record is written, so its existence
+// normally suffices. Its blocks are verified only if it is a copy, or the link would replace older, a replica in another file.
+func (replayer *replayer) isBlobIntact(record *scannedRecord, entry locations) (bool, error) {
+	volume := replayer.volume
+	older, hasOlder := entry.findRecord(KindReplica, 0)
+	if needsVerification := volume.isCopy || hasOlder && older.blob != record.argument; record.action != actionLink || !needsVerification {
+		return true, nil
 	}
+	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(&record.header, record.at)[0])
+	return classifyVerification(volume.withReopenedFile(name, func(file *sharedFile) error {
+		return payload.verifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
+	}))
+}
+
+func classifyVerification(err error) (isIntact bool, _ error) {
 	if errors.Is(err, ErrCorrupt) {
 		return false, nil
 	}

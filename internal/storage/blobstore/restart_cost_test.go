@@ -2,7 +2,6 @@ package blobstore_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -71,13 +70,49 @@ func countLateJoinReads(t *testing.T, videoCount int) (readCount int64) {
 	return readCount
 }
 
-// A replay that reads the index once per record makes a hard disk late after any crash.
 func TestReadsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
-	var violation error
 	if smallCount, largeCount := countLateJoinReads(t, 300), countLateJoinReads(t, 3000); largeCount > 2*smallCount {
-		violation = fmt.Errorf("readCount=%d for videoCount=3000, and readCount=%d for videoCount=300", largeCount, smallCount)
+		t.Errorf("readCount=%d for videoCount=3000, and readCount=%d for videoCount=300", largeCount, smallCount)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// countOperations returns a counter of the operations of the capacity volume that a hard disk pays a seek for.
+func countOperations(options *blobstore.Options) *atomic.Int64 {
+	var operationCount atomic.Int64
+	withInjector(func(op errorfs.Op) error {
+		if strings.HasPrefix(op.Path, "/data/capacity") && (op.Kind == errorfs.OpFileReadAt || op.Kind.ReadOrWrite() == errorfs.OpIsWrite) {
+			operationCount.Add(1)
+		}
+		return nil
+	})(options)
+	return &operationCount
+}
+
+// The index has about 900 blocks, and the deleted videos are in most of them.
+func TestStartAfterCrashReadsIndexInWindows(t *testing.T) {
+	// At 8 ms for each operation, the volume opens within a third of the start's wait.
+	const videoCount, deletedCount, maxOperationCount = 40_000, 2000, 125
+	synctest.Test(t, func(t *testing.T) {
+		records := make([]blobstore.Record, videoCount)
+		for number := range records {
+			records[number].Key = newSyntheticKey(number, blobstore.KindCommitMarker)
+		}
+		harness, _ := newLargeIndexHarness(t, 2, records)
+		tombstones := records[:deletedCount]
+		for number := range tombstones {
+			tombstones[number].Kind = blobstore.KindTombstone
+		}
+		storetest.PutRecords(t, harness, tombstones...)
+		image := harness.cloneCrashImage(0, 0)
+		harness.expectSuccess(harness.Close())
+		harness.options.FileSystem = image
+		operationCount := countOperations(&harness.options)
+		harness.openStore()
+		if actualCount := operationCount.Load(); actualCount > maxOperationCount {
+			t.Errorf("operationCount=%d maxOperationCount=%d", actualCount, maxOperationCount)
+		}
+		storetest.ExpectRecords(t, harness, records[:2*deletedCount]...)
+	})
 }
 
 // Without its values a node counts toward no quorum, so after late mounts on every node one dead machine blocks all groups.

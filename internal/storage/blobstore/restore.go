@@ -4,13 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 )
 
 // An identity file does not prove that a volume is complete, because a restore may copy it first. So a copied volume
 // joins only once its files have stopped changing. A restore can pause for any time, or overlap the start, so such a
-// volume also fails if it finds a data file that it has neither indexed nor created, and is then opened again.
+// volume also fails if it finds a data file that it has neither indexed nor created, or a segment that has grown
+// since its replay, and is then opened again.
 
 // restoreQuietPeriod is the time for which the files of a copied volume must be unchanged before it joins.
 const restoreQuietPeriod = 4 * idleDelay
@@ -19,7 +21,23 @@ var errRestoreInProgress = fmt.Errorf("%w while it was open", errVolumeCopied)
 
 // knownFileSet holds the data files that a copied volume has found when it was opened, or has created since.
 // A nil set, which any other volume has, tracks nothing.
-type knownFileSet struct{ names sync.Map }
+type knownFileSet struct {
+	names sync.Map
+	// newestSegments has the replayed segments that were modified last, which a restore may still be writing. It is
+	// constant once the volume is open. The volume appends to none of them.
+	newestSegments []fs.FileInfo
+}
+
+// maxWatchedSegmentCount exceeds the files that a parallel restore writes at once.
+const maxWatchedSegmentCount = 64
+
+func (set *knownFileSet) addReplayedSegment(info fs.FileInfo) {
+	if set != nil {
+		segments := append(set.newestSegments, info)
+		slices.SortStableFunc(segments, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+		set.newestSegments = segments[max(0, len(segments)-maxWatchedSegmentCount):]
+	}
+}
 
 func (set *knownFileSet) addFile(name fileName) {
 	if set != nil {
@@ -45,10 +63,17 @@ func (directory directory) hasOriginalDocuments() bool {
 	return !isCopied && err == nil && directory.readDocument(name, &documentStamp{}) == nil // It may be partly copied.
 }
 
-// failIfFilesAdded fails a volume with a data file that knownFiles lacks. It leaves an I/O error to the probes.
+// failIfFilesAdded fails a volume with a data file that knownFiles lacks, or a segment that has grown.
+// It leaves an I/O error to the probes.
 func (volume *volume) failIfFilesAdded() {
 	if volume.knownFiles == nil {
 		return
+	}
+	for _, replayed := range volume.knownFiles.newestSegments {
+		if info, err := volume.fileSystem.Stat(volume.getPath(replayed.Name())); err == nil && info.Size() > replayed.Size() {
+			_ = volume.markFailed(fmt.Errorf("%w: file=%q sizeBytes=%d replayedBytes=%d", errRestoreInProgress, info.Name(), info.Size(), replayed.Size()))
+			return
+		}
 	}
 	names, _ := volume.fileSystem.List(volume.path)
 	for _, text := range names {

@@ -2,6 +2,7 @@ package blobstore_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestVolumeThatIsRestoredUnderRunningStoreIsIndexedCompletely(t *testing.T) {
@@ -80,6 +80,12 @@ func TestVolumeThatIsRestoredUnderRunningStoreIsIndexedCompletely(t *testing.T) 
 }
 
 func TestSegmentThatIsRestoredAcrossTheStartIsErased(t *testing.T) {
+	for _, outlastsProcess := range []bool{false, true} {
+		t.Run(fmt.Sprintf("outlastsProcess=%t", outlastsProcess), func(t *testing.T) { restoreSegmentAcrossStart(t, outlastsProcess) })
+	}
+}
+
+func restoreSegmentAcrossStart(t *testing.T, outlastsProcess bool) {
 	harness := newRestorableHarness(t)
 	replicas := storetest.NewRecords(0, 4, blobstore.KindReplica, 5000)
 	storetest.PutRecords(t, harness, replicas...)
@@ -105,16 +111,28 @@ func TestSegmentThatIsRestoredAcrossTheStartIsErased(t *testing.T) {
 		// The store's periodic tasks run at whole seconds, and none may read a segment while it is being written.
 		time.Sleep(1537 * time.Millisecond)
 		synctest.Wait()
-		for path, content := range segments {
-			harness.expectSuccess(os.WriteFile(path, content, 0o600))
+		completeRestore := func() {
+			for path, content := range segments {
+				harness.expectSuccess(os.WriteFile(path, content, 0o600))
+			}
+		}
+		if outlastsProcess {
+			storetest.PutRecords(t, harness, storetest.NewRecord(4, blobstore.KindReplica, 5000)) // The next replay starts after the segment.
+			harness.expectSuccess(harness.SetValue("name", []byte("caught up"))) // The volume is then no copy.
+			time.Sleep(time.Minute)
+			harness.restartWith(completeRestore)
+		} else {
+			completeRestore()
 		}
 		deleted := replicas[3]
 		storetest.PutRecords(t, harness, blobstore.Record{Key: blobstore.Key{ID: deleted.ID, Kind: blobstore.KindTombstone}})
 		time.Sleep(2 * time.Minute)
-		var violation error
+		harness.expectFailedVolumeCount(0)
 		if harness.hasPayloadBytes(deleted) {
-			violation = errors.New("a segment has the bytes of the deleted video")
+			t.Error("a segment has the bytes of the deleted video")
 		}
-		knownbug.ExpectFailure(t, violation)
+		if storetest.ExpectRecords(t, harness, replicas[0]); !outlastsProcess {
+			storetest.ExpectRecords(t, harness, replicas[1:3]...)
+		}
 	})
 }

@@ -18,19 +18,9 @@ func (store *DiskStore) Verify(key Key) error { return store.VerifyAll([]Key{key
 
 // VerifyAll implements Store. Records that were written together are read together.
 func (store *DiskStore) VerifyAll(keys []Key) []error {
-	errs, isIntact, files := make([]error, len(keys)), make([]bool, len(keys)), reopenedFiles{}
+	files := reopenedFiles{}
 	defer files.releaseAll()
-	for remaining := store.locateShortRecords(keys); len(remaining) > 0; {
-		run := cutRun(remaining)
-		remaining = remaining[len(run):]
-		if err := run[0].volume.withUncachedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
-			return verifyRun(file, run, keys, isIntact)
-		}); err != nil && !errors.Is(err, ErrCorrupt) {
-			for _, record := range run {
-				errs[record.keyIndex] = err
-			}
-		}
-	}
+	isIntact, errs := verifyShortRecords(files, store.locateShortRecords(keys), keys)
 	// The rest are long, missing, corrupt or were moved meanwhile.
 	for index := range keys {
 		if key := &keys[index]; !isIntact[index] && errs[index] == nil {
@@ -49,22 +39,42 @@ type locatedRecord struct {
 
 func (record *locatedRecord) getEnd() int64 { return int64(record.Offset) + record.getSegmentBytes() }
 
-// locateShortRecords returns the inline records of at most getMaxReadBytes, in the order of their positions.
+// isShortRecord reports an inline record of at most getMaxReadBytes.
+func (volume *volume) isShortRecord(record location) bool {
+	return record.blob == 0 && record.getSegmentBytes() <= volume.getMaxReadBytes()
+}
+
 func (store *DiskStore) locateShortRecords(keys []Key) []locatedRecord {
 	located := make([]locatedRecord, 0, len(keys))
 	for index := range keys {
-		volume, record, err := store.findRecord(&keys[index])
-		if err == nil && record.blob == 0 && record.getSegmentBytes() <= volume.getMaxReadBytes() {
+		if volume, record, err := store.findRecord(&keys[index]); err == nil && volume.isShortRecord(record) {
 			located = append(located, locatedRecord{record, volume, index})
 		}
 	}
+	return located
+}
+
+// verifyShortRecords reads located in the order of their positions. Its results are parallel to keys, and omit corruption.
+func verifyShortRecords(files reopenedFiles, located []locatedRecord, keys []Key) (isIntact []bool, errs []error) {
 	slices.SortFunc(located, func(a, b locatedRecord) int {
 		if a.volume != b.volume {
 			return cmp.Compare(a.volume.path, b.volume.path)
 		}
 		return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
 	})
-	return located
+	isIntact, errs = make([]bool, len(keys)), make([]error, len(keys))
+	for len(located) > 0 {
+		run := cutRun(located)
+		located = located[len(run):]
+		if err := run[0].volume.withUncachedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
+			return verifyRun(file, run, keys, isIntact)
+		}); err != nil && !errors.Is(err, ErrCorrupt) {
+			for _, record := range run {
+				errs[record.keyIndex] = err
+			}
+		}
+	}
+	return isIntact, errs
 }
 
 // cutRun returns the first records that one read of at most getMaxReadBytes covers.
