@@ -72,7 +72,8 @@ func (index *index) captureCheckpoint() *checkpoint {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	storedSummary := index.summary
-	storedSummary.NeedsReconciliation = storedSummary.NeedsReconciliation || index.hasUnscannedGap.Load()
+	storedSummary.NeedsReconciliation = storedSummary.NeedsReconciliation || index.hasUnscannedGap.Load() ||
+		index.dropRequestCount > index.endedDropRequestCount
 	encodedSummary := encodeStruct(storedSummary)
 	for id := range index.suspects {
 		encodedSummary = append(encodedSummary, id[:]...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -84,8 +85,16 @@ func (index *index) listCoalescibleSegments(maxMoveBytes int64, isSelected func(
 }
 
 // coalesceSegments processes up to maxRoundSegmentCount segments of due, which ascends. While tombstones lack space, it
-// also takes those with less garbage.
+// also takes those with less garbage. While they have plenty and keep arriving, it waits for more garbage, because each
+// emptied segment keeps a page.
 func (store *DiskStore) coalesceSegments(volume *volume, due []uint32) (err error) {
+	const maxLiveBytesPerGarbageByte = 3
+	if time.Since(volume.maintenance.lastActivityAt) < idleDelay && volume.checkAvailableBytes(2*volume.getTombstoneHeadroomBytes()) == nil {
+		due = slices.DeleteFunc(slices.Clone(due), func(number uint32) bool {
+			segment, _ := volume.index.getSegment(number)
+			return segment.LiveBytes > maxLiveBytesPerGarbageByte*segment.getGarbageBytes()
+		})
+	}
 	isDue := func(number uint32) bool { _, isFound := slices.BinarySearch(due, number); return isFound }
 	wasBlocking := volume.isBlockingTombstones()
 	numbers := volume.index.listCoalescibleSegments(volume.getMaxMoveBytes(), func(number uint32) bool { return wasBlocking || isDue(number) })

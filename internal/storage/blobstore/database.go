@@ -267,9 +267,12 @@ func (database *database) ingestChanges(writeChanges func(set setFunction)) erro
 		err = database.checkSpace()
 	}
 	if err == nil {
-		database.scheduler.isPaused.Store(database.defersMerges)
 		database.hasNewTables.Store(true)
-		err = database.runUntilFatal(func() error { return database.pebble.Ingest(context.Background(), []string{path}) })
+		scheduler, defersMerges := database.scheduler, database.defersMerges
+		err = database.runUntilFatal(func() error {
+			scheduler.setPaused(defersMerges)
+			return database.pebble.Ingest(context.Background(), []string{path})
+		})
 	}
 	if err != nil {
 		return errors.Join(markCorruption(err), database.directory.removeFile(ingestFileName))

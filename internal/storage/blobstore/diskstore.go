@@ -153,11 +153,15 @@ func (store *DiskStore) flushAndClose() error {
 	store.mutationGate.Lock()
 	defer store.mutationGate.Unlock()
 	var err error
-	for _, volume := range store.volumes.Load().listHealthy() {
-		// Without space for the checkpoint, the next Open replays the tail.
-		if checkpointErr := volume.writeCheckpoint(); !errors.Is(checkpointErr, ErrFull) {
-			err = errors.Join(err, checkpointErr)
+	set := store.volumes.Load()
+	for range 2 { // The second checkpoints store the end of the requests.
+		for _, volume := range set.listHealthy() {
+			// Without space for the checkpoint, the next Open replays the tail.
+			if checkpointErr := volume.writeCheckpoint(); !errors.Is(checkpointErr, ErrFull) {
+				err = errors.Join(err, checkpointErr)
+			}
 		}
+		set.endDropRequests()
 	}
 	return errors.Join(err, store.closeVolumes())
 }

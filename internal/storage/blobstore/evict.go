@@ -17,7 +17,7 @@ func (store *DiskStore) Evict(keys []Key) error {
 			}
 		}
 		if !mutation.commitForcedDrops() {
-			mutation.requestReconciliation()
+			mutation.requestReconciliationOfDrops()
 		}
 		return nil
 	})

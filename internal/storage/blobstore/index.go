@@ -41,6 +41,9 @@ type index struct {
 	// record out of the tail, so it lists them for the reconciliation after a crash.
 	suspects                   map[videoid.ID]struct{}
 	reconciliationRequestCount uint64
+	// While dropRequestCount exceeds endedDropRequestCount, a restart may bring back records that another volume has dropped
+	// without logging it. A checkpoint stores this as NeedsReconciliation.
+	dropRequestCount, endedDropRequestCount uint64
 	// hasUnscannedGap is set until the scan after a gap in the log has succeeded. A checkpoint may take that gap out of
 	// the tail, so it stores this as NeedsReconciliation.
 	hasUnscannedGap atomic.Bool
@@ -230,10 +233,10 @@ func (index *index) addDigests(total *[BucketCount]Digest, group uint32, kind Ki
 // volumeUsage includes blob files.
 type volumeUsage struct {
 	summary
-	liveBytes, allocatedBytes             int64
-	tailRecordCount, tailBytes            int64
-	hasGarbage, needsLocators, isResident bool
-	reconciliationRequestCount            uint64
+	liveBytes, allocatedBytes                    int64
+	tailRecordCount, tailBytes                   int64
+	hasGarbage, needsLocators, isResident        bool
+	reconciliationRequestCount, dropRequestCount uint64
 }
 
 func (index *index) getUsage() volumeUsage {
@@ -243,7 +246,7 @@ func (index *index) getUsage() volumeUsage {
 		summary: index.summary, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		liveBytes: index.liveBytes + index.summary.BlobBytes, allocatedBytes: index.allocatedBytes + index.summary.BlobBytes,
 		hasGarbage: len(index.garbageSegments)+len(index.unerasedSince)+len(index.deadBlobs) > 0, needsLocators: index.needsLocators,
-		isResident: index.isResident, reconciliationRequestCount: index.reconciliationRequestCount,
+		isResident: index.isResident, reconciliationRequestCount: index.reconciliationRequestCount, dropRequestCount: index.dropRequestCount,
 	}
 }
 
@@ -261,6 +264,25 @@ func (index *index) requestReconciliation() {
 	index.summary.NeedsReconciliation = true
 	index.reconciliationRequestCount++
 	index.tailRecordCount++ // makes a checkpoint due
+}
+
+func (index *index) addDropRequest() {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.dropRequestCount++
+	index.tailRecordCount++ // makes a checkpoint due
+}
+
+// endDropRequests ends the first requestCount requests, and reports whether that makes a checkpoint due.
+func (index *index) endDropRequests(requestCount uint64) bool {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if requestCount <= index.endedDropRequestCount {
+		return false
+	}
+	index.endedDropRequestCount = requestCount
+	index.tailRecordCount++
+	return true
 }
 
 // finishReconciliation ends one that began at requestCount.

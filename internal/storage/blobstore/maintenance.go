@@ -147,6 +147,7 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 		if checkpointErr := volume.writeCheckpoint(); err == nil {
 			err = checkpointErr
 		}
+		store.volumes.Load().endDropRequests()
 		volume.clearErasureMarks() // An idle volume has no further round.
 	}
 	if err == nil && isIdle {

@@ -222,7 +222,7 @@ func (mutation *mutation) commitAndSupersede() {
 		}
 	}
 	if !mutation.commitForcedDrops() {
-		mutation.requestReconciliation()
+		mutation.requestReconciliationOfDrops()
 	}
 }
 

@@ -87,6 +87,30 @@ func (set *volumeSet) requestReconciliation() {
 	}
 }
 
+// requestReconciliationOfDrops follows unlogged drops. It makes a restart examine every video until they are durable.
+func (set *volumeSet) requestReconciliationOfDrops() {
+	for _, volume := range set.listHealthy() {
+		volume.index.addDropRequest()
+	}
+}
+
+// endDropRequests ends the requests of requestReconciliationOfDrops if no volume has an unlogged drop.
+func (set *volumeSet) endDropRequests() {
+	healthy := set.listHealthy()
+	requestCounts := make([]uint64, len(healthy))
+	for position, volume := range healthy {
+		requestCounts[position] = volume.index.getUsage().dropRequestCount
+	}
+	if slices.ContainsFunc(set.volumes, func(volume *volume) bool { return volume.index != nil && volume.index.hasUnloggedDrops() }) {
+		return
+	}
+	for position, volume := range healthy {
+		if volume.index.endDropRequests(requestCounts[position]) {
+			volume.scheduleMaintenance()
+		}
+	}
+}
+
 // reconcileAllVideos continues after a group that fails, because on a full disk every drop takes effect but is an error.
 func (store *DiskStore) reconcileAllVideos(set *volumeSet) (firstErr error) {
 	defer set.beginSweep()()

@@ -118,7 +118,7 @@ func restoreSegmentAcrossStart(t *testing.T, outlastsProcess bool) {
 		}
 		if outlastsProcess {
 			storetest.PutRecords(t, harness, storetest.NewRecord(4, blobstore.KindReplica, 5000)) // The next replay starts after the segment.
-			harness.expectSuccess(harness.SetValue("name", []byte("caught up"))) // The volume is then no copy.
+			harness.expectSuccess(harness.SetValue("name", []byte("caught up")))                  // The volume is then no copy.
 			time.Sleep(time.Minute)
 			harness.restartWith(completeRestore)
 		} else {

@@ -46,6 +46,19 @@ func (scheduler *compactionScheduler) Done() {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	scheduler.runningCount.Add(-1)
+	scheduler.grantWaitingLocked()
+}
+
+// setPaused starts the compaction that a pause has refused, because Pebble asks for no other until that one has run.
+func (scheduler *compactionScheduler) setPaused(isPaused bool) {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	if scheduler.database != nil && scheduler.isPaused.Swap(isPaused) {
+		scheduler.grantWaitingLocked()
+	}
+}
+
+func (scheduler *compactionScheduler) grantWaitingLocked() {
 	for range maxIndexCompactionCount {
 		if isGranted, _ := scheduler.TrySchedule(); !isGranted {
 			return

@@ -293,7 +293,7 @@ func (store *DiskStore) removeCorruptRecord(key Key, cause error, isCorruptCopy 
 			isRemoved = true
 		}
 		if !mutation.commitForcedDrops() {
-			mutation.requestReconciliation()
+			mutation.requestReconciliationOfDrops()
 		}
 		return nil
 	})
