@@ -93,13 +93,16 @@ func TestS3HAProxyPassesTheLargestMetadata(t *testing.T) {
 	testcluster.WaitUntil(t, "a read succeeds", func() error { return fetchThroughS3Proxy(cluster, proxyURL, "content") })
 }
 
-// startPlainS3HAProxy runs deploy/haproxy/s3.cfg without TLS, and returns its URL.
-func startPlainS3HAProxy(site proxySite, firstAddress, secondAddress string) (url string) {
-	address := site.allocateAddress()
-	path := site.adaptConfiguration("deploy/haproxy/s3.cfg",
+// writePlainS3Configuration adapts deploy/haproxy/s3.cfg to run without TLS.
+func writePlainS3Configuration(site proxySite, address, firstGateway, secondGateway string) (path string) {
+	return site.adaptConfiguration("deploy/haproxy/s3.cfg",
 		":443 ssl", address+" #", "abns@${.FILE}", "abns@"+address, "user haproxy\n    group haproxy", "nbthread 2",
-		"default-server ssl", "#", "verifyhost s3.example.com", "", "s3-0.example.com:7480", firstAddress, "s3-1.example.com:7480", secondAddress)
-	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
+		"default-server ssl", "#", "verifyhost s3.example.com", "", "s3-0.example.com:7480", firstGateway, "s3-1.example.com:7480", secondGateway)
+}
+
+func startPlainS3HAProxy(site proxySite, firstGateway, secondGateway string) (url string) {
+	address := site.allocateAddress()
+	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", writePlainS3Configuration(site, address, firstGateway, secondGateway)), address)
 }
 
 func TestS3HAProxyEndsARequestOnAHungGateway(t *testing.T) {

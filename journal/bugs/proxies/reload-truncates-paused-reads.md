@@ -15,3 +15,4 @@ so 30 of 30 uploads on its connections went to an isolated region. nginx 1.22 ha
 **Tests.** `TestProxiesKeepIdleConnectionsInAReload` is an expected failure, and so is the HAProxy case of `TestProxiesKeepASocketAfterItsLastResponse`.
 
 **Later.** [The proxies for a region of 800 nodes](../../proxies-at-scale.md) supersede this entry and its expected failures.
+`TestPausedPlayersOutlastAReloadOfTheProxies` pauses players across a reload of both proxies, with the shipped kernel setting.
