@@ -7,7 +7,7 @@ import (
 
 const derivedIDsSuffix = "/derived-ids"
 
-// handleDerivedIDs serves the tiebreakers of an S3 index that release 0.5.0 wrote.
+// handleDerivedIDs serves the markers that an S3 index cannot upload.
 func (server *Server) handleDerivedIDs(request *http.Request) (response, error) {
 	name := strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], derivedIDsSuffix)
 	id, err := server.authorizeChange(request, name, server.options.IsAdminToken, "admin")

@@ -49,15 +49,6 @@ func (x *Index) commitEmptyBatch(ctx context.Context) error {
 	return err
 }
 
-// confirmDatabase returns nil if a quorum of the store shows that no other copy has taken over.
-func (x *Index) confirmDatabase(ctx context.Context, database verifiedDatabase) error {
-	current, err := readHead(ctx, database)
-	if err != nil {
-		return err
-	}
-	return x.checkMarkers(ctx, current.listConfirmedIDs(), x.store.ConfirmNotDeleted)
-}
-
 // collectVideos calls fenceCopies before and after its deletions. A database from `rebuild --until` may need these
 // videos, and it may have listed them at any time until they are deleted.
 func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies func(context.Context) error) (videoCount int, err error) {
@@ -78,19 +69,18 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies fu
 	if err != nil || len(garbageIDs) == 0 {
 		return 0, err
 	}
-	// A full store accepts no segment until these deletions. The batch then stays pending, and fences the copies
-	// once it can be stored, which their takeover has to wait for too.
-	isFenced := fenceCopies(ctx) == nil
-	if !isFenced {
-		if err := x.confirmDatabase(ctx, database); err != nil {
+	// A full store accepts no segment until these deletions.
+	if fenceCopies(ctx) != nil {
+		fenceCopies = func(ctx context.Context) error { return x.fenceWithoutBatch(ctx, database) }
+		if err := fenceCopies(ctx); err != nil {
 			return 0, err
 		}
 	}
 	deletionContext, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	undeletedIDs, deletionErr := x.deleteVideos(deletionContext, slices.Collect(maps.Keys(garbageIDs)))
-	if isFenced {
-		deletionErr = errors.Join(deletionErr, fenceCopies(ctx))
+	if fenceCopies(ctx) != nil {
+		deletionErr = errors.Join(deletionErr, x.fenceWithoutBatch(ctx, database))
 	}
 
 	// A video that cannot be deleted moves to the end of the order, so that it does not block the others.

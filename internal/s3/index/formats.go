@@ -91,6 +91,8 @@ type headState struct {
 	CollectionPausedUntilMillis int64
 	// InheritedSequence is that of the batch that was pending during the last takeover.
 	InheritedSequence int64
+	// IsExactRebuild is set by a rebuild that has discarded nothing, and whose last segment no takeover had followed.
+	IsExactRebuild bool
 	// OrphanCutoffMillis is the time before which fsck may delete any extent that has no row.
 	OrphanCutoffMillis int64
 }

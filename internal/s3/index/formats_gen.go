@@ -400,9 +400,9 @@ func (z *checkpointRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "IndexID"
-	o = append(o, 0x8e, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x49, 0x44)
+	o = append(o, 0x8f, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x49, 0x44)
 	o = msgp.AppendInt64(o, z.IndexID)
 	// string "Epoch"
 	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
@@ -470,6 +470,9 @@ func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "InheritedSequence"
 	o = append(o, 0xb1, 0x49, 0x6e, 0x68, 0x65, 0x72, 0x69, 0x74, 0x65, 0x64, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
 	o = msgp.AppendInt64(o, z.InheritedSequence)
+	// string "IsExactRebuild"
+	o = append(o, 0xae, 0x49, 0x73, 0x45, 0x78, 0x61, 0x63, 0x74, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
+	o = msgp.AppendBool(o, z.IsExactRebuild)
 	// string "OrphanCutoffMillis"
 	o = append(o, 0xb2, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x43, 0x75, 0x74, 0x6f, 0x66, 0x66, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
 	o = msgp.AppendInt64(o, z.OrphanCutoffMillis)
@@ -650,6 +653,12 @@ func (z *headState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InheritedSequence")
 				return
 			}
+		case "IsExactRebuild":
+			z.IsExactRebuild, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsExactRebuild")
+				return
+			}
 		case "OrphanCutoffMillis":
 			z.OrphanCutoffMillis, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -693,7 +702,7 @@ func (z *headState) Msgsize() (s int) {
 	for za0006 := range z.RetainedMarkerIDs {
 		s += msgp.StringPrefixSize + len(z.RetainedMarkerIDs[za0006])
 	}
-	s += 28 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size
+	s += 28 + msgp.Int64Size + 18 + msgp.Int64Size + 15 + msgp.BoolSize + 19 + msgp.Int64Size
 	return
 }
 

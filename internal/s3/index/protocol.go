@@ -159,8 +159,12 @@ func (s headState) isOwnedBy(serverID int64) bool { return s.OwnerID == serverID
 func (s headState) hasJournaledTerm() bool { return s.Applied.Epoch >= s.Lineage.Term }
 
 // awaitsJournaledRebuild holds until the last batch of a rebuild is durable, and a segment records what it has
-// discarded. Until then, another history may need the videos that this one has released.
+// discarded. Until then, another history may need the videos that this one has released. An exact rebuild need not wait,
+// and cannot in a full store, which lets it take over only after collection.
 func (s headState) awaitsJournaledRebuild() bool {
+	if s.Lineage.Term == noTerm && s.IsExactRebuild && s.InheritedSequence != s.Pending.Sequence {
+		return false
+	}
 	return s.Lineage.Term == noTerm || s.Pending == s.Applied || len(s.Lineage.Discarded) > 0 && !s.hasJournaledTerm()
 }
 

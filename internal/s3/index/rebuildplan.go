@@ -30,11 +30,13 @@ type rebuildPlan struct {
 	unreadableIDs []string
 	// isOutdated is set if a writer has overtaken the listing.
 	isOutdated bool
-	replay     journal.Replay
-	state      headState
+	// isExact is headState.IsExactRebuild.
+	isExact bool
+	replay  journal.Replay
+	state   headState
 }
 
-func (s *storage) planRebuild(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
+func (s *storage) planRebuildOnce(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
 	p := &rebuildPlan{storage: s, options: options}
 	steps := []func(context.Context) error{
 		p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch, p.deriveVersion2Tiebreakers,
@@ -196,6 +198,8 @@ func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 		p.replay, err = journal.PlanReplay(videos, branch.Header)
 		err = cmp.Or(err, p.checkEnd(videos, ends, branch))
 		if err == nil {
+			_, hasOwnerMarker := p.markers[ends.states[branch.BatchID].OwnerMarkerID]
+			p.isExact = hasOwnerMarker && p.options.Until.IsZero() && p.options.KeptBranch == ""
 			p.state = p.buildState(branch)
 			return nil
 		}
@@ -242,7 +246,7 @@ func (p *rebuildPlan) checkEnd(videos []journal.Video, ends branchEnds, branch j
 // acknowledged, so the first writer uploads it again before a later batch depends on it.
 func (p *rebuildPlan) buildState(last journal.Branch) headState {
 	state := headState{IndexID: last.IndexID, Applied: getPosition(last.Header), Pending: getPosition(last.Header)}
-	state.Lineage = p.ends.buildLineage(last, p.options)
+	state.Lineage, state.IsExactRebuild = p.ends.buildLineage(last, p.options), p.isExact
 	for _, branch := range p.ends.branches {
 		state.CollectionPausedUntilMillis = max(state.CollectionPausedUntilMillis, p.ends.states[branch.BatchID].CollectionPausedUntilMillis)
 		// The journal lacks the cutoff, which precedes its batch.

@@ -214,7 +214,7 @@ func (s simulatedStore) ConfirmNotDeleted(ctx context.Context, videoID string) e
 	if s.isIsolated() {
 		return errInjected
 	}
-	return s.link.callRemotely(ctx, "confirm", &s.link.storeCut, func() error { return s.Store.Stat(ctx, videoID) })
+	return s.link.callRemotely(ctx, "confirm", &s.link.storeCut, func() error { return s.Store.ConfirmNotDeleted(ctx, videoID) })
 }
 
 func (s simulatedStore) Delete(ctx context.Context, videoID string) error {

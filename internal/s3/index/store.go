@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -114,6 +115,14 @@ func (s *storage) uploadJournalVideo(ctx context.Context, header journal.Header,
 		return journal.Video{}, fmt.Errorf("upload journal video: kind=%d sequence=%d: %w", header.Kind, header.Sequence, err)
 	}
 	return journal.Video{Header: header, ID: videoID, SizeBytes: int64(len(encoded))}, nil
+}
+
+func (s *storage) deriveIDs(ctx context.Context, videoID string) ([]string, error) {
+	derivedIDs, err := s.store.DeriveIDs(ctx, videoID)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, fmt.Errorf("upgrade every node before the S3 gateway: %w", err)
+	}
+	return derivedIDs, err
 }
 
 func (s *storage) downloadEncodedPayload(ctx context.Context, videoID string) (encoded []byte, err error) {

@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -14,10 +13,7 @@ import (
 // two copies of it have only their markers in common.
 func (s *storage) deriveTiebreakers(ctx context.Context, markerIDs []string) (tiebreakerIDs [][]string, err error) {
 	for _, markerID := range markerIDs {
-		derivedIDs, err := s.store.DeriveIDs(ctx, markerID)
-		if errors.Is(err, client.ErrNotFound) {
-			return nil, fmt.Errorf("upgrade every node before the S3 gateway: %w", err)
-		}
+		derivedIDs, err := s.deriveIDs(ctx, markerID)
 		if err != nil {
 			return nil, err
 		}

@@ -4,9 +4,15 @@
 
 **Cause.** [An earlier fix](collection-outran-rebuilt-copy.md) made collection wait for an empty batch, and after a restart for the takeover. Both need uploads.
 
-**Fix.** If that batch fails, collection confirms the database's markers and continues. The batch stays pending, and makes every copy outdated once uploads succeed. Only a rebuilt database still waits for its takeover.
+**Fix.** If that batch fails, collection confirms the database's markers and continues.
 
-**Cost.** Each round first waits 15 s for the batch. When space returns, that batch races with the takeover of a copy from `rebuild --until`, if a gateway runs on both.
-A database that is rebuilt in a full cluster collects nothing until an operator frees space.
+**That fix had two faults,** which the next independent test found:
 
-**Tests.** `TestCollectionFreesAFullStore`.
+- It made no copy outdated. A database from `rebuild --until` was accepted later, and its restored objects had no bytes. Collection now deletes a *collection marker* before and after each round.
+  That is a derived ID, which needs no upload, and such a database names the next one. Deleting the owner marker or the tiebreakers instead would have worked only once.
+- A database that was rebuilt in a full cluster waited for its takeover, and so for good. It now collects if it has discarded nothing, its last batch is durable, and no takeover has followed that batch.
+
+**Cost.** Each round first waits 15 s for the batch, and leaves two tombstones. A rebuild with `--until` lists the cluster again if that has happened since the last takeover.
+A database from `--until` or `--keep-branch` still collects nothing in a full cluster, because the discarded history may need those videos.
+
+**Tests.** `TestCollectionFreesAFullStore`, `TestCollectionInAFullStoreOutdatesAnEarlierCopy`, `TestRebuiltDatabaseFreesAFullStore`, `TestRebuildWithATimeFollowsManyCollectionMarkers`.
