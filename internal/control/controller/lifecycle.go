@@ -15,6 +15,13 @@ import (
 // normally starts the check sooner, but unlike a poll it can hang or miss a compacted revision.
 const mapRefreshInterval = time.Second
 
+const (
+	// exitStopTimeout limits the wait for etcd at the end of the process.
+	exitStopTimeout = 5 * time.Second
+	// sessionStopTimeout limits it while the process continues. That ends if etcd does not stop.
+	sessionStopTimeout = 45 * time.Second
+)
+
 var (
 	errNoMajority = errors.New("waiting for a majority of the controllers to start")
 	errNoLeader   = errors.New("this controller has no usable log and reaches no leader; start the other controllers, " +
@@ -32,7 +39,7 @@ type joinRequest struct {
 // runMember keeps an etcd member of the newest generation running until ctx ends.
 // It is the only goroutine that starts or stops one.
 func (c *controller) runMember(ctx context.Context) (err error) {
-	defer func() { err = errors.Join(err, c.stopSession()) }()
+	defer func() { err = errors.Join(err, c.stopSessionWithin(exitStopTimeout)) }()
 	isFounder, err := c.directory.takeFounderRole()
 	if err != nil {
 		return err
@@ -292,9 +299,11 @@ func (c *controller) openSession(member *etcdmember.Member, generation uint64) e
 	return nil
 }
 
-func (c *controller) stopSession() error {
+func (c *controller) stopSession() error { return c.stopSessionWithin(sessionStopTimeout) }
+
+func (c *controller) stopSessionWithin(timeout time.Duration) error {
 	if active := c.session.Swap(nil); active != nil {
-		return active.Stop()
+		return active.Stop(timeout)
 	}
 	return nil
 }

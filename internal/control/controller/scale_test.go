@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/controltest"
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
@@ -30,7 +31,7 @@ func TestEtcdStoresAMapOfTenThousandNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer member.Stop() //nolint:errcheck // The scenarios check the stop.
+	defer member.Stop(5 * time.Second) //nolint:errcheck // The scenarios check the stop.
 	first := membershiptest.CreateMap(t, 3334)
 	second := membershiptest.AdvanceMap(first)
 	cluster.WaitUntil("the member leads", func() bool { return member.GetStatus().IsLeader })

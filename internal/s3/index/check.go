@@ -54,6 +54,7 @@ type consistencyCheck struct {
 	report   CheckReport
 	// start is the head before the listing, which therefore has every video of the batches up to it.
 	start        head
+	startedAt    time.Time
 	orphanCutoff time.Time
 	extents      *extentListing
 	inventory    journalInventory
@@ -66,10 +67,17 @@ type consistencyCheck struct {
 
 // Check compares the index with a listing of the store, and with a replay of the journal. It can run beside the gateways.
 func (x *Index) Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
+	// The cutoff is stored and never decreases, so one from a clock that is ahead would refuse uploads until its time.
+	nodeTime, err := x.store.GetNodeTime(ctx)
+	if err != nil {
+		return CheckReport{}, err
+	}
+	startedAt := time.UnixMilli(min(time.Now().UnixMilli(), nodeTime.Add(maxNodeTimeLag).UnixMilli()))
 	c := &consistencyCheck{
+		startedAt:    startedAt,
 		Index:        x,
 		report:       CheckReport{MissingExtents: []MissingExtent{}, Problems: []string{}},
-		orphanCutoff: time.UnixMilli(time.Now().Add(-options.OrphanAge).UnixMilli()),
+		orphanCutoff: startedAt.Add(-options.OrphanAge.Truncate(time.Millisecond)),
 		extents:      newExtentListing(),
 	}
 	steps := []func(context.Context) error{c.listStore, c.checkBranches, c.checkRowsRepeatedly, c.findJournalOrphans}

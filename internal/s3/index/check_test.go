@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -65,7 +66,7 @@ func testUnregisteredCheckpoint(t testing.TB, f *fixture) {
 	requireSuccess(t, f.WriteCheckpoint(t.Context()))
 	f.putObject("key", "text")
 	requireSuccess(t, f.WriteCheckpoint(t.Context()))
-	c := &consistencyCheck{Index: f.Index, orphanCutoff: time.Now(), extents: newExtentListing()}
+	c := &consistencyCheck{Index: f.Index, startedAt: time.Now(), orphanCutoff: time.Now(), extents: newExtentListing()}
 	requireSuccess(t, errors.Join(c.listStore(t.Context()), c.checkRowsRepeatedly(t.Context())))
 	for _, video := range c.inventory.videos {
 		if video.Kind == journal.KindPage || video.Kind == journal.KindCheckpoint {
@@ -96,5 +97,24 @@ func TestScansReadEachRowOnce(t *testing.T) {
 		requireEqual(t, "objectCount", report.ObjectCount, nameCount)
 		requireEqual(t, "problems", report.Problems, []string{})
 		requireEqual(t, "missingCount", len(report.MissingExtents), nameCount)
+	})
+}
+
+// slowClockStore is a cluster as a command sees it whose own clock is two days ahead.
+type slowClockStore struct{ Store }
+
+func (slowClockStore) GetNodeTime(context.Context) (time.Time, error) {
+	return time.Now().Add(-48 * time.Hour), nil
+}
+
+func TestCheckUnderAFastClockStoresNoFutureCutoff(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		options := f.options
+		options.IsGateway, options.Store = false, slowClockStore{options.Store}
+		f.openProcess(options).runCheck(CheckOptions{OrphanAge: DefaultOrphanAge, ShouldDeleteOrphans: true})
+		if cutoff := time.UnixMilli(f.getHead().OrphanCutoffMillis); time.Since(cutoff) < 48*time.Hour {
+			t.Errorf("cutoff=%s follows the time of the nodes", cutoff)
+		}
 	})
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// maxReleasedOrphanCount limits the orphans of one request.
 	maxReleasedOrphanCount = 10_000
+	// maxNodeTimeLag covers the rounding and the transfer of Store.GetNodeTime.
+	maxNodeTimeLag = 2 * time.Second
 
 	errOrphanInUse Refusal = "the database uses a video that fsck took for an orphan"
 )
@@ -35,7 +37,7 @@ func (c *consistencyCheck) mayBeOrphan(video journal.Video) bool {
 		return false
 	case video.Kind == journal.KindPage || video.Kind == journal.KindCheckpoint:
 		// No fence precedes the registration of these, so a shorter CheckOptions.OrphanAge does not apply.
-		return time.Since(time.UnixMilli(video.UnixMillis)) > DefaultOrphanAge
+		return c.startedAt.Sub(time.UnixMilli(video.UnixMillis)) > DefaultOrphanAge
 	default:
 		// A discarded branch can have higher sequences than the database.
 		isPast := video.Sequence <= c.start.Applied.Sequence || video.Epoch < c.start.Lineage.Term

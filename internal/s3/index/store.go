@@ -38,6 +38,8 @@ type Store interface {
 	Delete(ctx context.Context, videoID string) error
 	// DeriveIDs returns IDs without a video, which depend only on videoID, for Delete and ConfirmNotDeleted.
 	DeriveIDs(ctx context.Context, videoID string) ([]string, error)
+	// GetNodeTime rounds down to seconds.
+	GetNodeTime(ctx context.Context) (time.Time, error)
 	List(ctx context.Context) iter.Seq2[client.Video, error]
 }
 

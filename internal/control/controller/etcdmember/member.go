@@ -56,8 +56,6 @@ const (
 
 	// The WAL makes every entry durable, so the database may commit rarely.
 	backendCommitInterval = time.Second
-
-	stopTimeout = 5 * time.Second
 )
 
 // ErrUnusable wraps a failure to start that a retry does not resolve.
@@ -250,7 +248,8 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 }
 
 // Stop ends the member without a transfer of leadership, which would block while the others stop too.
-func (m *Member) Stop() error {
+// A leader's stop waits for its check of the members' versions, which asks each silent one in turn for several seconds.
+func (m *Member) Stop(timeout time.Duration) error {
 	_ = m.peerServer.Close() // It only reports a listener that is closed already.
 	_ = m.client.Close()     // It always returns context.Canceled.
 	go func() {
@@ -260,8 +259,8 @@ func (m *Member) Stop() error {
 	select {
 	case <-m.server.StopNotify():
 		return nil
-	case <-time.After(stopTimeout):
-		return fmt.Errorf("stop etcd: still running after timeout=%s", stopTimeout)
+	case <-time.After(timeout):
+		return fmt.Errorf("stop etcd: still running after timeout=%s", timeout)
 	}
 }
 

@@ -34,7 +34,7 @@ func buildOptions(t *testing.T, cluster *controltest.Cluster, name string, contr
 
 // stopAtEnd returns a function that stops member earlier.
 func stopAtEnd(t *testing.T, member *etcdmember.Member) func() {
-	stop := sync.OnceFunc(func() { requireSuccess(t, member.Stop()) })
+	stop := sync.OnceFunc(func() { requireSuccess(t, member.Stop(5*time.Second)) })
 	t.Cleanup(stop)
 	return stop
 }

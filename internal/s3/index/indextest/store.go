@@ -108,6 +108,11 @@ func (s *Store) Delete(_ context.Context, videoID string) error {
 	return nil
 }
 
+// GetNodeTime implements index.Store.
+func (s *Store) GetNodeTime(context.Context) (time.Time, error) {
+	return time.Now().Truncate(time.Second), nil
+}
+
 // List implements index.Store.
 func (s *Store) List(ctx context.Context) iter.Seq2[client.Video, error] {
 	return func(yield func(client.Video, error) bool) {
