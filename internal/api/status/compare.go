@@ -70,38 +70,72 @@ func listGroups(clusterMap *clustermap.Map) []uint32 {
 // nil for a status. After a failed call, a second attempt finds out which holder has gone silent. It runs on this node, because
 // a delegate may be cut off from a holder that this node reaches.
 func assessGroups(ctx context.Context, view peer.View, reports nodeReports, groups []uint32, isRemoved map[clustermap.NodeIndex]bool) []groupHealth {
-	healths, deadline := make([]groupHealth, len(view.Groups)), time.Now().Add(comparisonTimeout)
-	for _, delegates := range []nodeReports{reports, nil} {
-		videoHealths := map[uint32]groupHealth{}
-		var differing []wire.ComparedGroup
-		for group, holders := range collectHolders(ctx, view, groups, reports) {
-			healths[group] = holders.assessHolders(reports, isRemoved)
-			var compared *wire.ComparedGroup
-			if videoHealths[group], compared = holders.assessSummaries(reports, healths[group].silentCandidates); compared != nil {
-				differing = append(differing, *compared)
-			}
+	healths := make([]groupHealth, len(view.Groups))
+	attempt := groupAttempt{view: view, reports: reports, askedNodes: reports, isRemoved: isRemoved, deadline: time.Now().Add(comparisonTimeout)}
+	for _, attempt.delegates = range []nodeReports{reports, nil} {
+		result := attempt.assessGroups(ctx, groups)
+		for group, health := range result.healths {
+			healths[group] = health
 		}
-		assessments := delegateComparisons(ctx, view, delegates, differing, max(0, time.Until(deadline)))
-		groups = nil
-		for _, compared := range differing {
-			assessed, isAnswered := assessments[compared.Group]
-			if isAnswered {
-				videoHealths[compared.Group] = decodeHealth(assessed)
-			}
-			if !isAnswered || assessed.HasFailed {
-				groups = append(groups, compared.Group)
-			}
-		}
-		for group, health := range videoHealths {
-			// A removal may take the only replica of an uninspected video.
-			health.isUnproved = health.isUnproved || health.hasUninspectedReplicas && isRemoved != nil
-			healths[group].add(health, 1)
-		}
-		if ctx.Err() != nil || time.Until(deadline) < inventoryTimeout { // A late attempt would prove less than this one.
+		if groups = result.failedGroups; ctx.Err() != nil || time.Until(attempt.deadline) < inventoryTimeout { // A late attempt would prove less than this one.
 			break
 		}
 	}
 	return healths
+}
+
+// groupAttempt holds the parameters of one attempt of assessGroups.
+type groupAttempt struct {
+	view peer.View
+	// A holder that is not in askedNodes counts as silent. Without delegates, this node compares every group.
+	reports, askedNodes, delegates nodeReports
+	isRemoved                      map[clustermap.NodeIndex]bool
+	deadline                       time.Time
+}
+
+type attemptResult struct {
+	healths      map[uint32]groupHealth
+	failedGroups []uint32 // Their healths are only bounds.
+}
+
+func (attempt groupAttempt) assessGroups(ctx context.Context, groups []uint32) attemptResult {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result, videoHealths := attemptResult{healths: map[uint32]groupHealth{}}, map[uint32]groupHealth{}
+	var differing []wire.ComparedGroup
+	for group, holders := range collectHolders(ctx, attempt.view, groups, attempt.askedNodes) {
+		result.healths[group] = holders.assessHolders(attempt.reports, attempt.isRemoved)
+		var compared *wire.ComparedGroup
+		if videoHealths[group], compared = holders.assessSummaries(attempt.reports, result.healths[group].silentCandidates); compared != nil {
+			differing = append(differing, *compared)
+		}
+	}
+	var hedgedGroups []wire.ComparedGroup
+	if attempt.delegates != nil { // Only the first attempt has a successor.
+		hedgedGroups = differing
+	}
+	stopPolling := attempt.hedgeComparisons(ctx, hedgedGroups)
+	assessments := delegateComparisons(ctx, attempt.view, attempt.delegates, differing, max(0, time.Until(attempt.deadline)))
+	for _, compared := range differing {
+		assessed, isAnswered := assessments[compared.Group]
+		if isAnswered {
+			videoHealths[compared.Group] = decodeHealth(assessed)
+		}
+		if !isAnswered || assessed.HasFailed {
+			result.failedGroups = append(result.failedGroups, compared.Group)
+		}
+	}
+	for group, videoHealth := range videoHealths {
+		// A removal may take the only replica of an uninspected video.
+		videoHealth.isUnproved = videoHealth.isUnproved || videoHealth.hasUninspectedReplicas && attempt.isRemoved != nil
+		health := result.healths[group]
+		health.add(videoHealth, 1)
+		result.healths[group] = health
+	}
+	if hedge := stopPolling(); time.Until(attempt.deadline) >= inventoryTimeout {
+		hedge.replaceFailures(ctx, attempt.view, &result)
+	}
+	return result
 }
 
 // assessHolders completes the holders for a status or a removal, and returns a health without any video.

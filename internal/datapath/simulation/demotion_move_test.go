@@ -14,7 +14,7 @@ func (cluster *cluster) startBlockedMove() (previous *node) {
 	previous = cluster.getHolder(0)
 	isBlocked := func(current step) bool {
 		return isShardRequest(current) || isRequest(current, wire.Restore) || isRequest(current, wire.ReadChunks) ||
-			isRequest(current, wire.Summarize) && current.process.node.region == 0
+			isRequest(current, wire.Summarize) && current.process.region == 0
 	}
 	cluster.failSteps(isBlocked)
 	cluster.drainNodes(previous)

@@ -1,17 +1,15 @@
 package simulation
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// One of the paused holders runs the comparison, which its successor repeats from the start.
+// One of the paused holders runs the comparison.
 // The missing replicas stand for an upload in progress. See journal/bugs/status/pause-during-status.md.
 func TestPauseOfTheComparingHolderDelaysStatusByDownTimeout(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
@@ -26,18 +24,16 @@ func TestPauseOfTheComparingHolderDelaysStatusByDownTimeout(t *testing.T) {
 			cluster.requireCounts(gateway, 1, 1)
 			return time.Since(startedAt)
 		}
-		var violation error
 		for _, holder := range cluster.getHolders(0, 1, 2) {
 			baseline := measureStatus()
 			pauseHolder := sync.OnceValue(func() func() { return cluster.pauseNode(holder) })
 			time.AfterFunc(baseline*7/8, func() { pauseHolder() })
 			if delay := measureStatus() - baseline; delay > downTimeout+time.Second {
-				violation = fmt.Errorf("holder=%s delay=%s baseline=%s downTimeout=%s", holder.name, delay, baseline, downTimeout)
+				t.Errorf("holder=%s delay=%s baseline=%s downTimeout=%s", holder.name, delay, baseline, downTimeout)
 			}
 			resume := pauseHolder()
 			resume()
 			time.Sleep(10 * time.Second)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

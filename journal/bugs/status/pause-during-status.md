@@ -1,11 +1,11 @@
-# A node that pauses during a status delays it by more than 3 s
+# A node that paused during a status delayed it by more than 3 s
 
-**Found by** a review of the status, which paused a holder 50 to 200 ms into a collection under uploads. The status took up to 6.9 s. This is open.
+**Found by** a review of the status, which paused a holder 50 to 200 ms into a collection under uploads. The status took up to 6.9 s.
 
 **Cause.** The comparison of records fails once the holder is declared down, after 3 s. The second attempt starts again from the summaries, and repeats
 the 2.3 s of inspections that tell an upload in progress from damage. The simulation shows delays of 6 to 9 s, with right counts.
 
-**Not fixed.** Without the second attempt, the group would be unassessed. To continue the first one without the holder, every estimate and subtraction
+**Rejected.** Without the second attempt, the group would be unassessed. To continue the first one without the holder, every estimate and subtraction
 that relied on its records would have to be revised. That was not built for a few seconds of delay.
 
 **Tried and undone.** The answering node pinged the compared holders, so that it did not wait for a silent one a second time, and a holder that went down between inspections kept its last answer.
@@ -15,5 +15,10 @@ A later run said `HEALTHY` 4.8 s into a pause, and once took 9.4 s. There, uploa
 **Fixed in part.** A video that lacks the record of a silent holder, and is not at risk, is no longer inspected again, because it stays degraded whatever is written. That saves 2.3 s where the paused node is its primary.
 The cost is that an upload in progress may then make its holders unsafe to stop for one status.
 
-**Tests.** `TestStatusDoesNotReinspectVideoThatPausedHolderDegrades`. `TestPauseDuringStatusDelaysItByDownTimeout` passes since [set reconciliation](../../set-reconciliation.md) brought the pings back. Real nodes under uploads were not measured again, so the issue stays open.
-`TestPauseOfTheComparingHolderDelaysStatusByDownTimeout` is the expected failure: the simulated delay is 5.8 s if the holder that runs the comparison pauses near its end.
+**Fix.** The second attempt starts as soon as a compared holder is unresponsive, without that holder, and runs while the first one waits for it.
+It is canceled if the holder answers again, and its result counts only for a group whose first attempt has failed, once that holder has failed a ping.
+On 9 real nodes under uploads, with a pause 140 to 210 ms into the collection, 11 statuses took 3.2 to 3.8 s, against 3.6 to 6.5 s before. None reported a video at risk or an unassessed group.
+
+**Cost.** While a holder is unresponsive, the answering node compares that holder's groups too, within its own limits.
+
+**Tests.** `TestPauseOfTheComparingHolderDelaysStatusByDownTimeout`, `TestPauseDuringStatusDelaysItByDownTimeout`, `TestStatusDoesNotReinspectVideoThatPausedHolderDegrades`.
