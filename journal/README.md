@@ -21,6 +21,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Nodes that may be missing deletions](missed-deletions.md)
 - [Lookups fail closed, and caches are revalidated](fail-closed-lookups.md)
 - [Old and re-initialized disks, and suspended machines](old-disks.md)
+- [When a node counts without having pulled from a quorum](synced-without-a-quorum.md)
 - [Erasing deleted bytes](erasure.md)
 - [Pins replicate like tombstones](replicated-pins.md)
 - [Current copies, and restores over existing files](copied-directories.md)

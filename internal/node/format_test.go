@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -25,7 +26,9 @@ func TestFormatEmptyTreatsEveryEmptyDirectoryAsLostDisk(t *testing.T) {
 		process := &process{configuration: configuration, logger: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry()}
 		store, err := process.openStore(RunOptions{FormatEmpty: true})
 		testsupport.RequireSuccess(t, err)
-		if groups, err := store.GetValue("groups"); err != nil || (groups != nil) != expectsClaim {
+		incomplete, err := store.GetValue(blobstore.IncompleteValueName)
+		testsupport.RequireSuccess(t, err)
+		if groups, err := store.GetValue("groups"); err != nil || (groups != nil && incomplete == nil) != expectsClaim {
 			t.Errorf("%s: groups=%q err=%v expectsClaim=%t", situation, groups, err, expectsClaim)
 		}
 		testsupport.RequireSuccess(t, localstore.MarkNew(store))

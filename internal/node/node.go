@@ -114,6 +114,7 @@ func (process *process) run(ctx context.Context) (err error) {
 		RaiseDiskVersion:   store.RaiseFormatVersion,
 		MeasureStoredBytes: func() int64 { return sumLiveBytes(store.GetUsage()) },
 		CountUploads:       func() int64 { return process.dataPath.Load().GetUploadCount() },
+		GetDiskID:          func() uint64 { return process.dataPath.Load().Local.Groups.GetDiskID() },
 		MeasureFreeBytes:   func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {
 		return err

@@ -36,6 +36,7 @@ type heartbeatRecord struct {
 	freeBytes   *int64
 	storedBytes int64
 	uploadCount int64
+	diskID      uint64
 }
 
 // moveReport is a move end and the node that reported it.
@@ -59,7 +60,7 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 		}
 		table.nodes[index] = heartbeatRecord{
 			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, uploadCount: heartbeat.UploadCount,
-			freeBytes: heartbeat.FreeBytes, storedBytes: heartbeat.StoredBytes,
+			freeBytes: heartbeat.FreeBytes, storedBytes: heartbeat.StoredBytes, diskID: heartbeat.DiskID,
 		}
 	}
 	return protocol.HeartbeatReply{Epoch: current.Epoch, IsRelayed: time.Since(table.polledAt) < relayWindow}
@@ -115,6 +116,19 @@ func (t *heartbeatTable) collectUsage() (freeBytes, storedBytes, uploadCounts ma
 		}
 	}
 	return freeBytes, storedBytes, uploadCounts
+}
+
+// collectDiskIDs returns the disk ID of each responsive node that is unregistered under current.
+func (t *heartbeatTable) collectDiskIDs(current *clustermap.Map) map[clustermap.NodeIndex]uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	diskIDs := map[clustermap.NodeIndex]uint64{}
+	for index, node := range current.Nodes {
+		if record := t.nodes[clustermap.NodeIndex(index)]; node.IsUnregistered && time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
+			diskIDs[clustermap.NodeIndex(index)] = record.diskID
+		}
+	}
+	return diskIDs
 }
 
 // takeSource returns, once, a peer that reported a newer map.

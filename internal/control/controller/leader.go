@@ -102,12 +102,20 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 	return l.commitMap(ctx, round.session, current, next)
 }
 
-// planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then state
-// changes, upload and gateway weights, move ends and deferred moves.
+// planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then registrations,
+// state changes, upload and gateway weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if version := l.heartbeats.getHighestFormatVersion(); !current.AllowsFormat(version) {
 		l.logger.Warn("repeating the raise of the format version, which a recovery has lost", "format_version", version)
 		return current.RaiseFormatVersion(version), nil
+	}
+	diskIDs := map[clustermap.NodeIndex]uint64{}
+	for _, reply := range round.replies {
+		maps.Copy(diskIDs, reply.DiskIDs)
+	}
+	if next, hasChanged := placement.RegisterNodes(current, diskIDs); hasChanged {
+		l.logger.Info("registering added nodes", "node_count", len(diskIDs))
+		return next, nil
 	}
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
 		change.FreeBytes, change.MassFailureRegions = round.freeBytes, round.verdict.MassFailureRegions

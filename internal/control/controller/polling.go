@@ -42,10 +42,11 @@ type pollReply struct {
 	// IsSampleSufficient means that HighestEpoch covers enough nodes.
 	IsSampleSufficient bool `json:"is_sample_sufficient,omitempty"`
 
-	HighestFormatVersion clustermap.FormatVersion       `json:"highest_format_version"`
-	FreeBytes            map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
-	StoredBytes          map[clustermap.NodeIndex]int64 `json:"stored_bytes,omitempty"`
-	UploadCounts         map[clustermap.NodeIndex]int64 `json:"upload_counts,omitempty"`
+	HighestFormatVersion clustermap.FormatVersion        `json:"highest_format_version"`
+	FreeBytes            map[clustermap.NodeIndex]int64  `json:"free_bytes,omitempty"`
+	StoredBytes          map[clustermap.NodeIndex]int64  `json:"stored_bytes,omitempty"`
+	UploadCounts         map[clustermap.NodeIndex]int64  `json:"upload_counts,omitempty"`
+	DiskIDs              map[clustermap.NodeIndex]uint64 `json:"disk_ids,omitempty"` // only for the leader
 
 	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0. Release 0.4.0 omits it.
 	RequesterIncarnation *uint64 `json:"requester_incarnation"`
@@ -160,7 +161,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	}
 	if request.IsLeader {
 		c.heartbeats.recordLeaderPoll()
-		reply.MoveReports = reports
+		reply.MoveReports, reply.DiskIDs = reports, c.heartbeats.collectDiskIDs(current)
 	}
 	if request.NeedsFreeBytes {
 		reply.FreeBytes, reply.StoredBytes, reply.UploadCounts = c.heartbeats.collectUsage()

@@ -93,11 +93,15 @@ func (c *controller) bootstrapGeneration(ctx context.Context, reservedGeneration
 // createRecoveredMap returns base under the first epoch of generation. An unreachable node may hold
 // a successor of base, so every group gets the new epoch as its version: no node sees a version
 // decrease, and no acknowledgement from before the recovery authorizes a deletion after it.
+// That successor may also have moved any slot, and registered any node.
 func createRecoveredMap(base *clustermap.Map, generation uint64) *clustermap.Map {
 	next := base.Clone()
 	next.Epoch = clustermap.NewEpoch(generation, 1)
 	for index := range next.Groups {
-		next.Groups[index].Version = next.Epoch
+		next.Groups[index].Version, next.Groups[index].UnmovedSlots = next.Epoch, 0
+	}
+	for index := range next.Nodes {
+		next.Nodes[index].IsUnregistered = false
 	}
 	return next
 }

@@ -43,10 +43,11 @@ type Options struct {
 	// ListDirectories returns the directories that each receive a copy of the map, and may return more later. The newest
 	// valid copy is used at startup. A missing directory is created if its parent exists. It may be nil.
 	ListDirectories    func() []string
-	MeasureFreeBytes   func() int64 // of the capacity tier; may be nil
-	CountUploads       func() int64 // as in protocol.Heartbeat; may be nil
-	CanStore           func() bool  // whether the node has a working capacity volume; nil: it has
-	MeasureStoredBytes func() int64 // as in mapstore.Options and protocol.Heartbeat
+	MeasureFreeBytes   func() int64  // of the capacity tier; may be nil
+	CountUploads       func() int64  // as in protocol.Heartbeat; may be nil
+	GetDiskID          func() uint64 // as in protocol.Heartbeat; may be nil
+	CanStore           func() bool   // whether the node has a working capacity volume; nil: it has
+	MeasureStoredBytes func() int64  // as in mapstore.Options and protocol.Heartbeat
 	// RaiseDiskVersion is as in mapstore.Options.
 	RaiseDiskVersion func(clustermap.FormatVersion) error
 	FileSystem       vfs.FS                // holds the directories; nil: the operating system's
@@ -65,6 +66,7 @@ type Agent struct {
 	measureFreeBytes   func() int64
 	measureStoredBytes func() int64
 	countUploads       func() int64
+	getDiskID          func() uint64
 
 	caller         atomic.Pointer[rpc.Caller]       // nil before Run
 	settings       atomic.Pointer[settings.Tracker] // nil before TrackSettings
@@ -81,7 +83,7 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	agent := &Agent{
 		name: options.NodeName, canStore: options.CanStore, measureFreeBytes: options.MeasureFreeBytes,
-		measureStoredBytes: options.MeasureStoredBytes, countUploads: options.CountUploads, logger: options.Logger,
+		measureStoredBytes: options.MeasureStoredBytes, countUploads: options.CountUploads, getDiskID: options.GetDiskID, logger: options.Logger,
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)

@@ -70,6 +70,9 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	if a.countUploads != nil {
 		heartbeat.UploadCount = a.countUploads()
 	}
+	if a.getDiskID != nil && current.Nodes[a.index].IsUnregistered {
+		heartbeat.DiskID = a.getDiskID()
+	}
 	isAccepted := false
 	defer func() { a.fence.isHeartbeatAccepted.Store(isAccepted) }()
 	for _, controller := range orderControllers(current, a.index) {

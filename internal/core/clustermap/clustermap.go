@@ -97,6 +97,11 @@ type Node struct {
 	State                 NodeState
 	// ResumesDraining is set only on a node that was draining when it became StateDown.
 	ResumesDraining bool
+	// IsUnregistered is set from the addition of a node with new groups until the controllers have its first heartbeat. Under
+	// such a map the node acknowledges no record. It needs FormatVersion3.
+	IsUnregistered bool
+	// FirstDiskID is the disk ID in that heartbeat, or 0. No other disks of the node acknowledged a record before these.
+	FirstDiskID uint64
 	Endpoint
 	URL, AdminURL string
 }
@@ -123,6 +128,8 @@ type Group struct {
 	// Version is the epoch at which any Slot.Node last changed. Ending a move
 	// does not change it.
 	Version Epoch
+	// UnmovedSlots has slots whose Node is the same since Created, although another one has changed. It needs FormatVersion3.
+	UnmovedSlots SlotSet
 	// Slots is indexed by region*width+position. Successive maps share the
 	// backing array of an unchanged group.
 	Slots []Slot
@@ -130,6 +137,14 @@ type Group struct {
 
 // GetWidth returns the number of slots per region.
 func (g *Group) GetWidth() int { return len(g.Slots) / RegionCount }
+
+// GetUnmovedSlots returns the slots that are known to have had no other holder.
+func (g *Group) GetUnmovedSlots() SlotSet {
+	if g.Version == g.Created {
+		return 1<<len(g.Slots) - 1
+	}
+	return g.UnmovedSlots
+}
 
 // GetSlotsInRegion returns the part of Slots that lies in region.
 func (g *Group) GetSlotsInRegion(region int) []Slot {

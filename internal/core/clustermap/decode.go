@@ -164,12 +164,16 @@ func (d *decoder) readNode(node *Node) {
 		Machine:  d.readInt(math.MaxInt32),
 		Cell:     d.readInt(math.MaxInt32),
 		Weight:   uint32(d.readUint(math.MaxUint32)),
-		State:    NodeState(d.readUint(uint64(StateRemoved | resumesDrainingBit))),
+		State:    NodeState(d.readUint(uint64(StateRemoved | nodeFlagBits))),
 		Endpoint: Endpoint{Address: d.readString(), ExternalAddress: d.readString()},
 		URL:      d.readString(),
 		AdminURL: d.readString(),
 	}
-	node.State, node.ResumesDraining = node.State&^resumesDrainingBit, node.State&resumesDrainingBit != 0
+	if node.State&firstDiskIDBit != 0 {
+		node.FirstDiskID = d.readUint(math.MaxUint64)
+	}
+	node.ResumesDraining, node.IsUnregistered = node.State&resumesDrainingBit != 0, node.State&unregisteredBit != 0
+	node.State &^= nodeFlagBits
 }
 
 func (d *decoder) readController(controller *Controller) {
@@ -187,7 +191,11 @@ func (d *decoder) readSetting(setting *Setting) {
 
 func (d *decoder) readGroup(group *Group) {
 	group.Cell = d.readInt(math.MaxInt32)
-	group.UploadWeight = uint32(d.readUint(math.MaxUint32))
+	weight := d.readUint(math.MaxUint32 | unmovedSlotsBit)
+	group.UploadWeight, group.UnmovedSlots = uint32(weight), 0
+	if weight&unmovedSlotsBit != 0 {
+		group.UnmovedSlots = SlotSet(d.readUint(math.MaxUint64))
+	}
 	group.Created = Epoch(d.readUint(math.MaxUint64))
 	group.Version = Epoch(d.readUint(math.MaxUint64))
 	changed := SlotSet(d.readUint(1<<(RegionCount*MaxWidth) - 1))

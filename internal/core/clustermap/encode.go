@@ -18,10 +18,11 @@ import (
 //	header       cluster ID, epoch, upload width, 3 region names, demotion paused (0 or 1)
 //	machines     list of: name
 //	nodes        list of: name, region, machine, cell, weight,
-//	             state | ResumesDraining<<2, address, external address, URL, admin URL
+//	             state | ResumesDraining<<2 | IsUnregistered<<3 | hasFirstDiskID<<4, address,
+//	             external address, URL, admin URL, then the first disk ID if hasFirstDiskID
 //	controllers  list of: name, region, address, external address, peer URL
-//	groups       list of: cell, upload weight, created, version, SlotSet of the
-//	             slots that differ from the base, and for each of those
+//	groups       list of: cell, upload weight | hasUnmovedSlots<<32, those if it has any, created,
+//	             version, SlotSet of the slots that differ from the base, and for each of those
 //	             node<<1 | isMoving, then the previous node if isMoving.
 //	             A new group lists all its slots, which gives its width
 //	gateways     from version 2, and only if there are gateway weights or settings: list of: weight
@@ -36,7 +37,12 @@ const (
 	magicDelta    = "CRMD"
 	checksumBytes = 4
 
+	unmovedSlotsBit = 1 << 32
+
 	resumesDrainingBit NodeState = 1 << 2
+	unregisteredBit    NodeState = 1 << 3
+	firstDiskIDBit     NodeState = 1 << 4
+	nodeFlagBits                 = resumesDrainingBit | unregisteredBit | firstDiskIDBit
 )
 
 func computeChecksum(data []byte) uint32 {
@@ -84,7 +90,7 @@ func isEqual[T comparable](a, b T) bool { return a == b }
 
 func isGroupEqual(a, b Group) bool {
 	return a.Cell == b.Cell && a.UploadWeight == b.UploadWeight && a.Created == b.Created &&
-		a.Version == b.Version && slices.Equal(a.Slots, b.Slots)
+		a.Version == b.Version && a.UnmovedSlots == b.UnmovedSlots && slices.Equal(a.Slots, b.Slots)
 }
 
 type encoder struct{ data []byte }
@@ -114,8 +120,17 @@ func (e *encoder) writeNode(_, node Node) {
 	if node.ResumesDraining {
 		node.State |= resumesDrainingBit
 	}
+	if node.IsUnregistered {
+		node.State |= unregisteredBit
+	}
+	if node.FirstDiskID != 0 {
+		node.State |= firstDiskIDBit
+	}
 	e.writeUint(uint64(node.State))
 	e.writeStrings(node.Address, node.ExternalAddress, node.URL, node.AdminURL)
+	if node.FirstDiskID != 0 {
+		e.writeUint(node.FirstDiskID)
+	}
 }
 
 func (e *encoder) writeController(_, controller Controller) {
@@ -132,7 +147,12 @@ func (e *encoder) writeSetting(_, setting Setting) {
 
 func (e *encoder) writeGroup(base, group Group) {
 	e.writeInts(group.Cell)
-	e.writeUint(uint64(group.UploadWeight))
+	if group.UnmovedSlots == 0 {
+		e.writeUint(uint64(group.UploadWeight))
+	} else {
+		e.writeUint(uint64(group.UploadWeight) | unmovedSlotsBit)
+		e.writeUint(uint64(group.UnmovedSlots))
+	}
 	e.writeUint(uint64(group.Created))
 	e.writeUint(uint64(group.Version))
 	var changed SlotSet

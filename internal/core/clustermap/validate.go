@@ -76,6 +76,8 @@ func (m *Map) validateNode(node *Node, firstNodeByMachine []*Node) error {
 		return fmt.Errorf("state=%d is unknown", node.State)
 	case node.ResumesDraining && node.State != StateDown:
 		return fmt.Errorf("resumesDraining is set with state=%s", node.State)
+	case (node.IsUnregistered || node.FirstDiskID != 0) && !m.AllowsFormat(FormatVersion3):
+		return fmt.Errorf("a registration needs formatVersion=%d", FormatVersion3)
 	case node.Weight == 0:
 		return errors.New("weight is 0")
 	}
@@ -111,6 +113,9 @@ func (m *Map) validateGroup(group *Group, lastGroupByMachine []*Group) error {
 	if len(group.Slots) != RegionCount*width || width < minWidth || width > m.UploadWidth {
 		return fmt.Errorf("slotCount=%d, expected %d times a width in [%d, %d]",
 			len(group.Slots), RegionCount, minWidth, m.UploadWidth)
+	}
+	if group.UnmovedSlots != 0 && (!m.AllowsFormat(FormatVersion3) || group.UnmovedSlots>>len(group.Slots) != 0) {
+		return fmt.Errorf("unmovedSlots=%b needs formatVersion=%d, and must fit slotCount=%d", group.UnmovedSlots, FormatVersion3, len(group.Slots))
 	}
 	if group.Created > group.Version || group.Version > m.Epoch {
 		return fmt.Errorf("created=%d, version=%d and epoch=%d are not in ascending order", group.Created, group.Version, m.Epoch)

@@ -73,6 +73,28 @@ func abandonsSilentCells(current, next *clustermap.Map, change Change) bool {
 	return change.AcceptsDataLoss
 }
 
+// recreateAbandonedGroups makes each group new whose holders are all removed in next, and that has no other former holder
+// outside the removed nodes. No record of it is left, so its next holders have nothing to catch up with, and await no quorum.
+func recreateAbandonedGroups(current, next *clustermap.Map) {
+	isRemoved := func(node clustermap.NodeIndex) bool { return next.Nodes[node].State == clustermap.StateRemoved }
+	hasRemainingNode := make([]bool, countCells(current))
+	for index, node := range current.Nodes {
+		hasRemainingNode[node.Cell] = hasRemainingNode[node.Cell] || !isRemoved(clustermap.NodeIndex(index))
+	}
+	for index, before := range current.Groups {
+		hasRemainingHolder := slices.ContainsFunc(before.Slots, func(slot clustermap.Slot) bool { return !isRemoved(slot.Node) })
+		// Once a slot has moved, any node of the cell may have records.
+		if hasRemainingHolder || before.Version != before.Created && hasRemainingNode[before.Cell] {
+			continue
+		}
+		group := &next.Groups[index]
+		group.Created, group.Version, group.UnmovedSlots = next.Epoch, next.Epoch, 0
+		for slot := range group.Slots {
+			group.Slots[slot].Previous = clustermap.NoNode
+		}
+	}
+}
+
 // findReceivingCells returns the set of the cells into which next merges others.
 func findReceivingCells(current, next *clustermap.Map) map[int]bool {
 	isReceiver := map[int]bool{}

@@ -174,6 +174,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
+	recreateAbandonedGroups(current, next)
 	plan := Plan{Map: next}
 	for _, pool := range buildPools(next) {
 		if pool.region == rebuiltRegion {
@@ -198,6 +199,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			return Plan{}, err
 		}
 	}
+	requireRegistration(current, next)
 	plan.recordDifferences(current)
 	return plan, next.Validate()
 }
@@ -214,9 +216,14 @@ func (p *Plan) recordDifferences(current *clustermap.Map) {
 		}
 	}
 	for index, group := range current.Groups {
+		// Every node of the first map starts with that map. Other first holders may skip the map that creates their group.
+		tracksUnmovedSlots := next.AllowsFormat(clustermap.FormatVersion3) && group.Created != clustermap.FirstEpoch && next.Groups[index].Created != next.Epoch
 		for slot, before := range group.Slots {
 			if after := next.Groups[index].Slots[slot]; after.Node != before.Node {
 				p.Moves = append(p.Moves, Move{Group: uint32(index), Slot: slot, From: before.Node, To: after.Node})
+				if tracksUnmovedSlots {
+					next.Groups[index].UnmovedSlots = next.Groups[index].GetUnmovedSlots().Without(slot)
+				}
 				next.Groups[index].Version = next.Epoch
 			}
 		}

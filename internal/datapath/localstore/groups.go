@@ -49,6 +49,8 @@ type storedGroups struct {
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// WasIntactWhenCopied means that the disks are a copy of ones that had accounted for every loss, and have lost no volume since.
 	WasIntactWhenCopied bool `json:"was_intact_when_copied,omitempty"`
+	// UnregisteredDiskID is set while the other fields describe a new node, which only its registration can confirm.
+	UnregisteredDiskID uint64 `json:"unregistered_disk_id,omitempty"`
 	legacyGroups
 }
 
@@ -62,15 +64,16 @@ type GroupTable struct {
 	// onIncomplete fires when ListIncompleteGroups may have gained a group.
 	onIncomplete wait.Trigger
 
-	mutex        sync.Mutex
-	stored       storedGroups
-	epoch        clustermap.Epoch // Of the last call of FollowMap.
-	groups       []uint32         // Those in which the node is a current or a previous holder, ascending.
-	lossCount    uint64           // Counts calls of recordLossLocked, to reject comparisons that started before one.
-	saveErr      error            // Of the last save. Unless it is nil, the store has an earlier value of stored.
-	isRemoved    bool             // The node is no longer told of deletions, so no group is ready again.
-	generation   uint64           // Counts resets, to reject conclusions drawn before one.
-	uncleanCount uint64           // Counts calls of markUnclean, to reject scans that started before one.
+	mutex          sync.Mutex
+	stored         storedGroups
+	epoch          clustermap.Epoch // Of the last call of FollowMap.
+	groups         []uint32         // Those in which the node is a current or a previous holder, ascending.
+	lossCount      uint64           // Counts calls of recordLossLocked, to reject comparisons that started before one.
+	saveErr        error            // Of the last save. Unless it is nil, the store has an earlier value of stored.
+	isRemoved      bool             // The node is no longer told of deletions, so no group is ready again.
+	isUnregistered bool             // As in clustermap.Node. No group becomes ready meanwhile.
+	generation     uint64           // Counts resets, to reject conclusions drawn before one.
+	uncleanCount   uint64           // Counts calls of markUnclean, to reject scans that started before one.
 }
 
 // MarkNew records that store belongs to a node that has never held a record, so that a new cluster
@@ -97,6 +100,9 @@ func MarkCopied(store blobstore.Store) error {
 	stored, err := loadGroups(store)
 	if err != nil || stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 {
 		return err
+	}
+	if stored.UnregisteredDiskID != 0 {
+		return MarkUnsynced(store)
 	}
 	wasIntact := stored.WasIntactWhenCopied || len(stored.LossGroups) == 0
 	for group, state := range stored.Slots {
@@ -152,6 +158,7 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 	if err != nil {
 		return nil, err
 	}
+	stored.startRegistration(&view.Nodes[view.Self])
 	table := &GroupTable{store: store, drops: drops, stored: stored, onIncomplete: wait.NewTrigger()}
 	table.stopServing()
 	table.FollowMap(view)
@@ -163,6 +170,7 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 func (table *GroupTable) FollowMap(view peer.View) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	hasRegistered := table.followRegistrationLocked(&view.Nodes[view.Self])
 	slots := map[uint32]SlotState{}
 	var syncedFormerGroups []uint32
 	ready, continued := maps.Clone(*table.ready.Load()), map[uint32]struct{}{}
@@ -181,7 +189,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 		}
 		state, isKnown := table.stored.Slots[group]
 		if !isKnown || state.Slot != slot {
-			isFirstHolder := !table.stored.IsReplaced && view.Groups[group].Version == view.Groups[group].Created
+			isFirstHolder := !table.stored.IsReplaced && view.Groups[group].GetUnmovedSlots().Has(slot)
 			state = SlotState{Slot: slot, IsSynced: isFirstHolder, IsClean: isFirstHolder}
 			delete(ready, group)
 		}
@@ -204,7 +212,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	table.epoch, table.groups = view.Epoch, groups
 	lossGroups := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return !table.stored.IsReplaced && !table.stored.hasLoss(group) })
 	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) ||
-		!slices.Equal(lossGroups, table.stored.LossGroups) {
+		!slices.Equal(lossGroups, table.stored.LossGroups) || hasRegistered {
 		table.stored.Slots, table.stored.SyncedFormerGroups, table.stored.LossGroups = slots, syncedFormerGroups, lossGroups
 		table.onIncomplete.Fire()
 		table.saveLocked()
@@ -216,7 +224,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 func (table *GroupTable) IsSynced(group uint32) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if _, hasSlot := table.stored.Slots[group]; (!hasSlot || !table.IsReady(group)) && table.isStoreIncomplete() {
+	if _, hasSlot := table.stored.Slots[group]; (!hasSlot || !table.IsReady(group)) && table.areClaimsSuspendedLocked() {
 		return false
 	}
 	return table.isSyncedLocked(group)
@@ -266,7 +274,8 @@ func (table *GroupTable) reset(isReplaced bool) (isSaved bool) {
 	defer table.mutex.Unlock()
 	table.generation++
 	table.stored.SyncedFormerGroups = nil
-	table.stored.IsReplaced = table.stored.IsReplaced || isReplaced
+	table.stored.IsReplaced = table.stored.IsReplaced || isReplaced || table.stored.UnregisteredDiskID != 0
+	table.stored.UnregisteredDiskID = 0
 	slots := map[uint32]SlotState{}
 	for group, state := range table.stored.Slots {
 		slots[group] = SlotState{Slot: state.Slot, MoveVersion: state.MoveVersion}
@@ -402,7 +411,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	table := observation.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if len(groups) == 0 || table.isRemoved || table.generation != observation.generation {
+	if len(groups) == 0 || table.isRemoved || table.isUnregistered || table.generation != observation.generation {
 		return
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())

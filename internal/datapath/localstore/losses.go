@@ -88,7 +88,7 @@ func (table *GroupTable) ConfirmMap(view peer.View) {
 func (table *GroupTable) IsIntact(group uint32) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	return !table.stored.hasLoss(group) && !table.isStoreIncomplete() && !table.hasLostVolume()
+	return !table.stored.hasLoss(group) && !table.areClaimsSuspendedLocked() && !table.hasLostVolume()
 }
 
 // areFailedVolumesRebuilt reports whether the records of group on the volumes that do not serve are accounted for. Unlike
@@ -96,7 +96,7 @@ func (table *GroupTable) IsIntact(group uint32) bool {
 func (table *GroupTable) areFailedVolumesRebuilt(group uint32) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	isVolumeAwaited := table.isStoreIncomplete() && !table.hasJoinedCopy()
+	isVolumeAwaited := table.areClaimsSuspendedLocked() && !table.hasJoinedCopy()
 	return (table.stored.WasIntactWhenCopied || !table.stored.hasLoss(group)) && !isVolumeAwaited && !table.hasLostVolume()
 }
 
@@ -109,7 +109,7 @@ func (table *GroupTable) isComplete(group uint32) bool {
 func (table *GroupTable) CountIncompleteSlots() (slotCount int) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.saveErr != nil || table.isStoreIncomplete() || table.hasLostVolume() {
+	if table.saveErr != nil || table.areClaimsSuspendedLocked() || table.hasLostVolume() {
 		return len(table.stored.Slots)
 	}
 	for group, state := range table.stored.Slots {

@@ -9,6 +9,7 @@
 package localstore
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -141,9 +142,10 @@ func (local *Store) RetryFailedUpdates() {
 }
 
 // CheckVersion returns wire.ErrStale if the slot list of the video's group has changed since epoch.
-// A write calls it after its fsync.
+// It also fails while this node may acknowledge nothing. A write calls it after its fsync.
 func (local *Store) CheckVersion(id videoid.ID, epoch clustermap.Epoch) error {
-	if err := local.checkSlotListDurable(local.Network.GetView(), id.GetGroup()); err != nil {
+	view := local.Network.GetView()
+	if err := cmp.Or(checkRegistered(view), local.checkSlotListDurable(view, id.GetGroup())); err != nil {
 		return err
 	}
 	return local.checkGroupVersion(id.GetGroup(), epoch)

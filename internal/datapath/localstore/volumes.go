@@ -69,7 +69,8 @@ func (table *GroupTable) releaseLateVolumes() {
 			return
 		}
 	}
-	table.stored.SyncedFormerGroups = nil
+	// The late volumes may have a newer map than the others, with slots that this table does not know.
+	table.stored.SyncedFormerGroups, table.stored.IsReplaced = nil, true
 	table.recordLossLocked()
 	table.saveAndRemoveValue(blobstore.IncompleteValueName)
 }

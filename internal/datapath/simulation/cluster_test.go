@@ -92,10 +92,12 @@ type node struct {
 	region, machine int
 	disk            *memorystore.Store
 	storedMap       *clustermap.Map
-	process         *process // Nil while the node is stopped.
-	isPoweredOff    bool     // Connections to the stopped node time out instead of being refused.
-	isMapStale      bool     // The node misses the controllers' updates, and learns maps from peers only.
-	hasFailed       bool     // The node has been marked down, or has lost records.
+	firstMap        *clustermap.Map // The map that has added the node.
+	isNeverStarted  bool            // No selection includes the node.
+	process         *process        // Nil while the node is stopped.
+	isPoweredOff    bool            // Connections to the stopped node time out instead of being refused.
+	isMapStale      bool            // The node misses the controllers' updates, and learns maps from peers only.
+	hasFailed       bool            // The node has been marked down, or has lost records.
 
 	refusesValues    atomic.Bool  // SetValue fails with blobstore.ErrFull.
 	verificationTime atomic.Int64 // The time.Duration that reading a record back takes.
@@ -241,7 +243,7 @@ func (cluster *cluster) selectNodes(isSelected func(*node) bool) []*node {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(cluster.nodes), func(candidate *node) bool {
-		return cluster.currentMap.Nodes[candidate.index].State == clustermap.StateRemoved || !isSelected(candidate)
+		return cluster.currentMap.Nodes[candidate.index].State == clustermap.StateRemoved || candidate.isNeverStarted || !isSelected(candidate)
 	})
 }
 
@@ -284,6 +286,7 @@ func (cluster *cluster) addNodeLocked(index clustermap.NodeIndex) {
 	}
 	cluster.nodes = append(cluster.nodes, &node{
 		index: index, name: member.Name, region: member.Region, machine: member.Machine, disk: disk, storedMap: cluster.currentMap,
+		firstMap: cluster.currentMap,
 	})
 }
 

@@ -94,18 +94,22 @@ func (source *mapSource) install(next *clustermap.Map) {
 	}
 }
 
-// runController does what the elected controller does on its own: it ends finished moves, starts
-// deferred ones, and distributes the map.
+// runController does what the elected controller does on its own: it registers nodes, ends finished
+// moves, starts deferred ones, and distributes the map.
 func (cluster *cluster) runController() {
 	var idleEpoch clustermap.Epoch
 	wait.RunOnTicks(cluster.ctx, controllerInterval, func() {
+		diskIDs := cluster.collectDiskIDs()
 		cluster.mutex.Lock()
 		defer cluster.mutex.Unlock()
 		cluster.checkRestartedNodesLocked()
 		if cluster.isControllerDown {
 			return
 		}
-		if next, hasChanged := placement.EndMoves(cluster.currentMap, cluster.collectMoveEndsLocked()); hasChanged {
+		if next, hasChanged := placement.RegisterNodes(cluster.currentMap, diskIDs); hasChanged {
+			cluster.counts["registrations"]++
+			cluster.publishMapLocked(next)
+		} else if next, hasChanged := placement.EndMoves(cluster.currentMap, cluster.collectMoveEndsLocked()); hasChanged {
 			cluster.publishMapLocked(next)
 		} else if epoch := cluster.currentMap.Epoch; epoch != idleEpoch {
 			idleEpoch = epoch
@@ -120,6 +124,17 @@ func (cluster *cluster) runController() {
 			}
 		}
 	})
+}
+
+// collectDiskIDs returns what the heartbeats of the running, unregistered nodes carry.
+func (cluster *cluster) collectDiskIDs() map[clustermap.NodeIndex]uint64 {
+	diskIDs := map[clustermap.NodeIndex]uint64{}
+	for _, member := range cluster.selectNodes(func(member *node) bool { return cluster.currentMap.Nodes[member.index].IsUnregistered }) {
+		if running := cluster.getProcess(member); running != nil {
+			diskIDs[member.index] = running.dataPath.Local.Groups.GetDiskID()
+		}
+	}
+	return diskIDs
 }
 
 func (cluster *cluster) collectMoveEndsLocked() (ends []placement.MoveEnd) {

@@ -21,8 +21,9 @@ const (
 	stableLayoutTime = maxStall + time.Second
 )
 
-// restoreNodes starts every node, and marks those that are down as up.
+// restoreNodes mounts every volume, starts every node, and marks those that are down as up.
 func (cluster *cluster) restoreNodes() {
+	cluster.mountVolumes(cluster.listNodes()...)
 	cluster.startNodes(cluster.listNodes()...)
 	var change placement.Change
 	for _, member := range cluster.getMap().Nodes {

@@ -89,8 +89,10 @@ func (cluster *cluster) recordLossLocked(target *node, cause string) {
 	cluster.traceLocked(nil, "%s: %s", target.name, cause)
 	cluster.counts[cause]++
 	target.hasFailed = true
-	for _, group := range target.disk.ListGroups() {
-		entries, _ := target.disk.Clone(memorystore.Options{}).ListEntries(group, videoid.ID{}, 1<<20)
+	mounted := target.disk.Clone(memorystore.Options{})
+	mounted.MountVolumes()
+	for _, group := range mounted.ListGroups() {
+		entries, _ := mounted.ListEntries(group, videoid.ID{}, 1<<20)
 		for _, entry := range entries {
 			subject := cluster.getVideoLocked(entry.ID)
 			subject.lostRecords[target] |= readRecords(target, subject)
@@ -107,6 +109,8 @@ func (cluster *cluster) wipeNodes(targets ...*node) {
 			target.disk = memorystore.New(memorystore.Options{})
 			if int(target.index) < len(cluster.bootstrapMap.Nodes) {
 				target.storedMap = cluster.bootstrapMap
+			} else if target.firstMap.Nodes[target.index].IsUnregistered {
+				target.storedMap = target.firstMap
 			}
 		}
 		cluster.checkAllVideosLocked()

@@ -9,7 +9,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // addCell returns the nodes of a new cell, which are not started, and one of its groups.
@@ -66,11 +65,7 @@ func TestNewGroupServesWhileOneAddedNodeNeverStarts(t *testing.T) {
 					}
 				}
 				cluster.startNodes(slices.DeleteFunc(added, func(member *node) bool { return member == dead })...)
-				if err := cluster.checkReadyWithoutMachine(group, dead); usesPermit {
-					knownbug.ExpectFailure(t, err)
-				} else {
-					cluster.requireSuccess(err)
-				}
+				cluster.requireSuccess(cluster.checkReadyWithoutMachine(group, dead))
 			})
 		})
 	}
@@ -86,6 +81,6 @@ func TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown(t *testing.T) 
 		cluster.requireSuccess(cluster.changeMap(placement.Change{Remove: listNames(added...)}))
 		dead := cluster.getFirstCandidate(group)
 		cluster.startNodes(slices.DeleteFunc(running, func(member *node) bool { return member == dead })...)
-		knownbug.ExpectFailure(t, cluster.checkReadyWithoutMachine(group, dead))
+		cluster.requireSuccess(cluster.checkReadyWithoutMachine(group, dead))
 	})
 }

@@ -30,6 +30,7 @@ type schedule struct {
 	isFaultFree bool // Only clients and planned moves run, so every read must succeed.
 	// hasMultiRangeVideos makes the first upload, and the first after the initial ones, exceed maxRangeBytes.
 	hasMultiRangeVideos bool
+	extraActions        []weightedAction // Enabled in every run.
 	actions             sync.WaitGroup
 
 	// Guarded by the cluster's mutex.
@@ -68,7 +69,7 @@ func (schedule *schedule) listActions(random *rand.Rand) []weightedAction {
 			actions = append(actions, action)
 		}
 	}
-	return actions
+	return append(actions, schedule.extraActions...)
 }
 
 // run returns once every action has ended and every fault has healed.

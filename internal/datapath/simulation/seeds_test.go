@@ -91,6 +91,11 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 // runRandomSchedule runs the seed's schedule, heals the cluster, and checks it.
 func runRandomSchedule(cluster *cluster, random *rand.Rand) {
 	schedule := &schedule{cluster: cluster, isFaultFree: cluster.seed%8 == 0, hasMultiRangeVideos: cluster.seed%10 == 0, damagedRegion: -1}
+	schedule.runAndCheck(random)
+}
+
+func (schedule *schedule) runAndCheck(random *rand.Rand) {
+	cluster := schedule.cluster
 	schedule.run(random)
 	cluster.restoreNodes()
 	cluster.waitForConvergence(stableLayoutTime)

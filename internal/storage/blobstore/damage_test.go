@@ -251,8 +251,8 @@ func TestReturningVolumeIsReconciled(t *testing.T) {
 	if usage, paths := harness.GetUsage(), harness.listFiles("/data/second", ""); usage.Fast.FailedVolumeCount+usage.Capacity.FailedVolumeCount != 2 || len(paths) != 0 {
 		t.Fatalf("usage=%+v paths=%v, expected two failed, untouched volumes", usage, paths)
 	}
-	harness.expectValue("")
-	harness.expectSuccess(harness.SetValue("name", []byte("degraded")))
+	harness.expectClaim("")
+	harness.setClaim("degraded")
 	others := storetest.NewRecords(10, 10, blobstore.KindFragment, 200)
 	for index := range others {
 		others[index].Fragment = 1

@@ -1,7 +1,6 @@
 package blobstore_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestListingOfReplicasAfterStartReadsNoIndex(t *testing.T) {
@@ -112,24 +110,5 @@ func TestStartAfterCrashReadsIndexInWindows(t *testing.T) {
 			t.Errorf("operationCount=%d maxOperationCount=%d", actualCount, maxOperationCount)
 		}
 		storetest.ExpectRecords(t, harness, records[:2*deletedCount]...)
-	})
-}
-
-// Without its values a node counts toward no quorum, so after late mounts on every node one dead machine blocks all groups.
-func TestValuesReturnWithIntactVolumeThatIsMountedLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		harness := newMemoryHarness(t)
-		storetest.PutRecords(t, harness, storetest.NewRecords(0, 20, blobstore.KindTombstone, 0)...)
-		harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
-		harness.restartWithRename("/data/capacity", "/unmounted")
-		harness.expectSuccess(harness.memory.Rename("/unmounted", "/data/capacity"))
-		time.Sleep(time.Minute)
-		harness.expectFailedVolumeCount(0)
-		value, err := harness.GetValue("name")
-		harness.expectSuccess(err)
-		if value == nil {
-			err = errors.New("the values are lost, although every volume has joined intact")
-		}
-		knownbug.ExpectFailure(t, err)
 	})
 }

@@ -32,7 +32,7 @@ type nodeState struct {
 }
 
 // loadDocument finds the members among volumes, and reports whether there are any. If more of them are missing than the
-// lateCount volumes that are still opening, there are neither members nor dependent values.
+// lateCount volumes that may still join, there are neither members nor dependent values.
 func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembers bool) {
 	var documents []*stateDocument
 	var tokens []string

@@ -60,10 +60,9 @@ func TestValuesSurviveStartWithoutVolumeOfReplicas(t *testing.T) {
 	storetest.PutRecords(t, harness, storetest.NewRecords(0, 20, blobstore.KindReplica, 100)...)
 	harness.expectSuccess(harness.SetValue("name", []byte("value")))
 	harness.restartWithRename(harness.options.FastDirectories[0], "/unmounted")
-	value, err := harness.GetValue("name")
-	harness.expectSuccess(err)
-	if value == nil {
-		err = errors.New("the values are lost, although the absent volume has only replicas")
+	var err error
+	if harness.getClaim() == "" {
+		err = errors.New("the values do not count, although the absent volume has only replicas")
 	}
 	knownbug.ExpectFailure(t, err)
 }

@@ -27,7 +27,7 @@ func TestAbsentFastVolumeWithTombstoneClearsValues(t *testing.T) {
 			storetest.PutRecords(t, harness, storetest.NewRecord(0, blobstore.KindTombstone, 0))
 			isFaulty.Store(false)
 			harness.restartWithRename(harness.options.FastDirectories[0], "/unmounted")
-			harness.expectValue("")
+			harness.expectClaim("")
 		})
 	}
 }

@@ -25,21 +25,45 @@ func (harness *harness) restartWithRename(oldPath, newPath string) {
 	harness.restartWith(func() { harness.expectSuccess(harness.memory.Rename(oldPath, newPath)) })
 }
 
+// getClaim returns the value "name", or "" while IncompleteValueName suspends it.
+func (harness *harness) getClaim() string {
+	harness.t.Helper()
+	value, err := harness.GetValue("name")
+	incomplete, incompleteErr := harness.GetValue(blobstore.IncompleteValueName)
+	if harness.expectSuccess(errors.Join(err, incompleteErr)); incomplete != nil {
+		return ""
+	}
+	return string(value)
+}
+
+func (harness *harness) expectClaim(expected string) {
+	harness.t.Helper()
+	if actual := harness.getClaim(); actual != expected {
+		harness.t.Fatalf("actualClaim=%q expectedClaim=%q", actual, expected)
+	}
+}
+
+// setClaim acts as a node that has caught up without the volumes that it awaits.
+func (harness *harness) setClaim(claim string) {
+	harness.t.Helper()
+	harness.expectSuccess(errors.Join(harness.SetValue("name", []byte(claim)), harness.SetValue(blobstore.IncompleteValueName, nil)))
+}
+
 func TestMissingVolumeClearsValuesOnlyOnce(t *testing.T) {
 	harness := newMemoryHarness(t, withSecondCapacityVolume)
 	harness.expectSuccess(harness.SetValue("name", []byte("whole")))
 	harness.restartWithRename(secondDirectory, "/unmounted")
-	harness.expectValue("")
-	harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+	harness.expectClaim("")
+	harness.setClaim("caught up")
 	harness.restartWith(func() {})
-	harness.expectValue("caught up")
+	harness.expectClaim("caught up")
 
 	// The volume that returns does not stand in for the member that leaves.
 	harness.restartWith(func() {
 		harness.expectSuccess(harness.memory.Rename("/unmounted", secondDirectory))
 		harness.expectSuccess(harness.memory.Rename("/data/capacity", "/unmounted"))
 	})
-	harness.expectValue("")
+	harness.expectClaim("")
 }
 
 func TestVolumesThatServedApartClearValues(t *testing.T) {

@@ -21,8 +21,8 @@ const (
 	// ReturnedValueName is a value that the store sets when a volume returns with records that the other values do not
 	// describe. The caller removes it.
 	ReturnedValueName = "returned-volume"
-	// IncompleteValueName is a value that the store sets while the other values also describe a volume that is still
-	// opening. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
+	// IncompleteValueName is a value that the store sets while the other values also describe a volume that has not
+	// served since the start. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
 	IncompleteValueName = "incomplete"
 	// JoinedCopyValue replaces the removal of IncompleteValueName if every such volume has joined intact, but one is a copy.
 	JoinedCopyValue = "joined-copy"

@@ -40,7 +40,7 @@ func TestLossOfRecordsKeepsIndependentValues(t *testing.T) {
 			}
 			loseRecords(harness, disk)
 			for restartCount := range 3 {
-				harness.expectValue("")
+				harness.expectClaim("")
 				for _, name := range names {
 					if value, err := harness.GetValue(name); err != nil || string(value) != name {
 						t.Fatalf("restartCount=%d name=%q value=%q err=%v", restartCount, name, value, err)

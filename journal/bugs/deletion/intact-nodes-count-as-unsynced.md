@@ -1,11 +1,15 @@
-# Intact or new nodes count as unsynced, so one dead machine blocks their groups (open)
+# Intact or new nodes counted as unsynced, so one dead machine blocked their groups
 
 **Found** by independent tests of storage and of membership.
 
-**Symptom.** With one machine down, groups serve nothing until an operator acts: after a start with late mounts on every node, after growth under a format permit, and after the removal of a cell that never started.
+**Symptom.** With one machine down, groups served nothing until an operator acted: after a start with late mounts on every node, after growth under a format permit, and after the removal of a cell that never started.
 
-**Cause.** In each case all nine candidates are unsynced, although none has lost a tombstone. Such a group needs an answer from every candidate.
+**Cause.** In each case all nine candidates were unsynced, although none had lost a tombstone. Such a group needs an answer from every candidate.
 
-**Not fixed.** A node would have to prove that its records are intact, or that its group is new. [An earlier change of this rule](quorum-of-absent-volumes.md) served deleted videos.
+**Fix.** A volume that is mounted late restores its node's claims, the controllers register the first disks of an added node, and the planner creates the groups of an abandoned cell again.
+[The design](../../synced-without-a-quorum.md) has the safety argument and what failed.
 
-**Tests.** `TestValuesReturnWithIntactVolumeThatIsMountedLate`, `TestNewGroupServesWhileOneAddedNodeNeverStarts` and `TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown`, all expected failures.
+**Cost.** A node that is added with new groups stores nothing until the controllers have its first heartbeat. The map has two more fields, which need format version 3.
+
+**Tests.** `TestValuesReturnWithIntactVolumeThatIsMountedLate`, `TestGroupServesAfterLateMountsWithOneMachineDown`, `TestNewGroupServesWhileOneAddedNodeNeverStarts` and `TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown`.
+For safety: `TestValuesDoNotReturnWithVolumeThatHasServedAlone`, `TestReplacedNodesOfNewGroupDoNotPassForNew`, `TestUnregisteredNodeAcknowledgesNoRecord` and `TestSeedsWithLateMountsAndNewGroups`.

@@ -45,6 +45,21 @@ func listDeletionGuards() []guard {
 			"TestCandidateThatIsReplacedDuringARoundDoesNotCount",
 		},
 		{
+			"registration: only the registered disks are a node's first", "internal/datapath/localstore/registration.go",
+			"diskID != self.FirstDiskID", "false",
+			"TestReplacedNodesOfNewGroupDoNotPassForNew",
+		},
+		{
+			"registration: empty disks claim nothing before it", "internal/datapath/localstore/registration.go",
+			"table.stored.UnregisteredDiskID != 0 || ", "",
+			"TestReplacedNodesOfNewGroupDoNotPassForNew",
+		},
+		{
+			"registration: an acknowledgement needs it", "internal/datapath/localstore/registration.go",
+			"if view.Nodes[view.Self].IsUnregistered {", "if false {",
+			"TestUnregisteredNodeAcknowledgesNoRecord",
+		},
+		{
 			"lookup: only synced candidates count", quorumPath,
 			"summary.IsSynced && answer.IsSynced", "true",
 			"TestLookupCountsOnlySyncedCandidates",

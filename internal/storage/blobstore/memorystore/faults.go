@@ -73,7 +73,7 @@ func (store *Store) Clone(options Options) *Store {
 	defer store.mutex.RUnlock()
 	clone := New(options)
 	clone.values, clone.usage, clone.volumes = maps.Clone(store.values), store.usage, store.volumes
-	clone.tail = store.tail.replayTombstones()
+	clone.tail, clone.unmountedRecords = store.tail.replayTombstones(), store.unmountedRecords
 	for group, videos := range store.groups {
 		clone.groups[group] = maps.Clone(videos)
 	}
@@ -85,7 +85,7 @@ func (store *Store) Wipe() {
 	store.mutex.Lock()
 	clear(store.groups)
 	clear(store.values)
-	store.usage, store.tail = blobstore.Usage{}, logTail{}
+	store.usage, store.tail, store.unmountedRecords = blobstore.Usage{}, logTail{}, nil
 	store.mutex.Unlock()
 	store.reportVolumeLoss()
 }
@@ -104,11 +104,12 @@ func (store *Store) Corrupt(key blobstore.Key) bool {
 	return index >= 0
 }
 
-// GetIntactEntry is GetEntry for an invariant checker: it omits corrupt and stalled records, and works after Crash.
+// GetIntactEntry is GetEntry for an invariant checker: it omits corrupt and stalled records, includes unmounted ones,
+// and works after Crash.
 func (store *Store) GetIntactEntry(id videoid.ID) blobstore.Entry {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
-	return buildEntry(id, slices.DeleteFunc(slices.Clone(store.getRecords(id)), func(stored record) bool {
+	return buildEntry(id, slices.DeleteFunc(store.mergeUnmountedRecords(id), func(stored record) bool {
 		return stored.isCorrupt || store.isStalled(stored)
 	}))
 }

@@ -52,6 +52,8 @@ type Store struct {
 	volumes    [VolumeCount]volumeState
 	hasCrashed bool
 	tail       logTail
+	// unmountedRecords are those of the volumes with the state volumeUnmounted. The map is immutable.
+	unmountedRecords map[videoid.ID][]record
 }
 
 type record struct {

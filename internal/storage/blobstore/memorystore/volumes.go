@@ -16,6 +16,7 @@ type volumeState uint8
 const (
 	volumeHealthy volumeState = iota
 	volumeStalled
+	volumeUnmounted
 	volumeFailed
 )
 
@@ -71,7 +72,7 @@ func (store *Store) ListDisks() (disks []blobstore.Disk) {
 		case volumeHealthy:
 		case volumeStalled:
 			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), IsStalled: true})
-		case volumeFailed:
+		case volumeUnmounted, volumeFailed:
 			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), Failure: blobstore.ErrUnavailable})
 		}
 	}
