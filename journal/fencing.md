@@ -38,4 +38,4 @@ Now a verification gets the grace period of any handshake, a controller stops on
 - A process that is not in a server's map is admitted, because a new node calls before that map arrives.
 - A server whose map predates a move accepts the former process until it has the new map.
 - A former node that reaches nobody serves what an isolated node serves.
-- A former node that finds itself at its address never sees its replacement. If it regains the address, it serves again without `--replace`.
+- A former node that finds itself at its address never sees its replacement. If it regains the address, [its peers tell it](bugs/membership/former-process-regained-address.md).

@@ -17,7 +17,7 @@ Reproduced on 12 local nodes of 0.1.0 with a 20 MB video: stop east, delete, sto
 | `--replace` clears the claim | Chosen too. It used to do nothing on formatted disks |
 
 A node raises its number after each round in which all its groups are ready, which costs one small write, and its summaries carry it. After its first such round it sends the number to the whole cell.
-Without that, a cluster's first 3 s would have no evidence. The number starts from the wall clock only so that a node which has caught up exceeds what unreachable peers remember; a wrong clock costs another catch-up.
+Without that, a cluster's first 3 s would have no evidence. The number jumps to the wall clock once per start or loss, only so that a node which has caught up exceeds what unreachable peers remember; a wrong clock costs another catch-up.
 
 ## What cannot be detected
 

@@ -124,6 +124,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Blobs: options.Store, Network: network, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
+		OnSuperseded:      node.feed.MarkDataStale,
 		GetPinDigest:      func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
 		AreRecordsCurrent: func(group uint32) bool { return !tracker.IsBehind() && tracker.AreRecordsCurrent(group) },
 	}); err != nil {
@@ -146,7 +147,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	node.lookups = deletion.NewLookups(deletion.LookupOptions{
 		Feed: node.feed, Cache: node.Cache, IsDiskOutdated: node.Local.Sequences.IsOutdated, Registerer: options.Registerer,
-		CheckRecords: func(ctx context.Context, id videoid.ID) error { return node.CheckRecords(ctx, id) },
+		CheckOwnSequence: node.Local.CheckOwnSequence,
+		CheckRecords:     func(ctx context.Context, id videoid.ID) error { return node.CheckRecords(ctx, id) },
 	})
 	node.Reader = read.NewReader(ctx, read.Options{
 		Network: network, Cache: node.Cache, Fetcher: fetcher,

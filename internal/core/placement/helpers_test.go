@@ -139,6 +139,13 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 		source = before.Node
 	}
 	switch {
+	case newGroup.Created != oldGroup.Created:
+		hasRemainingHolder := slices.ContainsFunc(oldGroup.Slots, func(other clustermap.Slot) bool {
+			return next.Nodes[other.Node].State != clustermap.StateRemoved || other.Previous != clustermap.NoNode && next.Nodes[other.Previous].State != clustermap.StateRemoved
+		})
+		if hasRemainingHolder || after.Previous != clustermap.NoNode {
+			t.Fatalf("slots %+v were created again as %+v", oldGroup.Slots, newGroup.Slots)
+		}
 	case hasDownReceiver && next.Nodes[source].State.IsServing():
 		if after != (clustermap.Slot{Node: source, Previous: before.Node}) {
 			t.Fatalf("slot %+v became %+v, expected its reversal", before, after)

@@ -265,7 +265,7 @@ func (feed *Feed) handleGap(completeSince time.Time) {
 	feed.resetHistoryLocked()
 	feed.mutex.Unlock()
 	feed.Freshness.UpdateState(func(state *freshness.State) { state.RecordBacklog(time.Now()) })
-	feed.markDataStale()
+	feed.MarkDataStale()
 	feed.monitorTrigger.Fire()
 }
 

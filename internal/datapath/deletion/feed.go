@@ -105,7 +105,7 @@ func (feed *Feed) logDeletions(ids []videoid.ID, hopCounts []byte) (newIDs []vid
 	// A video that another goroutine has logged may not be purged yet, so all of them are.
 	feed.purgeVideos(ids)
 	if slices.ContainsFunc(newIDs, isGapMarker) {
-		feed.markDataStale()
+		feed.MarkDataStale()
 	}
 	if len(newIDs) > 0 {
 		feed.trigger.Fire()
@@ -129,8 +129,8 @@ func (feed *Feed) purgeVideos(ids []videoid.ID) {
 	}
 }
 
-// markDataStale follows each gap. It evicts nothing.
-func (feed *Feed) markDataStale() {
+// MarkDataStale follows each gap. It evicts nothing.
+func (feed *Feed) MarkDataStale() {
 	feed.Freshness.UpdateState((*freshness.State).RecordGap)
 	feed.OnGap()
 }

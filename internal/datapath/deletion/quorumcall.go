@@ -151,6 +151,7 @@ func (lookups *Lookups) askCandidate(
 	if err != nil || len(response.Answers) != len(ids) {
 		return nil
 	}
+	lookups.CheckOwnSequence(response.CallerSequence)
 	if lookups.IsDiskOutdated(node, response.DiskSequence) {
 		for index := range response.Answers {
 			response.Answers[index].IsSynced = false

@@ -117,7 +117,9 @@ func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, reque
 		summaries[index].IsVerified, summaries[index].HasFailedVolume = true, hasFailedVolume
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
-	return &wire.SummarizeResponse{Summaries: summaries, HasUnsavedState: local.Groups.HasUnsavedState()}, nil
+	return &wire.SummarizeResponse{
+		Summaries: summaries, HasUnsavedState: local.Groups.HasUnsavedState(), CallerSequence: local.getCallerSequence(origin),
+	}, nil
 }
 
 func (local *Store) handleDigestBuckets(_ context.Context, origin peer.Origin, request *wire.DigestBucketsRequest) (*wire.DigestList, error) {

@@ -15,7 +15,7 @@ func (local *Store) handleReadTombstones(
 	_ context.Context, origin peer.Origin, request *wire.IDList,
 ) (*wire.TombstoneAnswers, error) {
 	// A reset clears IsSynced before it raises DiskSequence, so they are read in the other order.
-	response := &wire.TombstoneAnswers{DiskSequence: local.Sequences.GetOwn()}
+	response := &wire.TombstoneAnswers{DiskSequence: local.Sequences.GetOwn(), CallerSequence: local.getCallerSequence(origin)}
 	response.Answers = make([]wire.TombstoneAnswer, len(request.IDs))
 	hadFailedVolume := local.HasFailedVolume()
 	for index, id := range request.IDs {

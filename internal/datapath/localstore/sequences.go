@@ -34,9 +34,13 @@ type storedSequences struct {
 // Invariants:
 //   - own is fsynced before a peer sees it, so a node whose own is below any peer's value has lost writes.
 //   - own rises only while the GroupTable claims no tombstone that the disks may have lost.
+//   - own follows the wall clock only when a process has caught up, and otherwise rises by one per round. So a former
+//     process that keeps running never passes its replacement.
 type SequenceTable struct {
 	store blobstore.Store
 	own   atomic.Uint64
+	// hasAdvanced means that own has risen since the start, and since the last proof that it is outdated.
+	hasAdvanced atomic.Bool
 
 	mutex   sync.Mutex
 	highest map[clustermap.NodeIndex]uint64
@@ -108,13 +112,44 @@ func (table *SequenceTable) save(minOwn uint64) error {
 // unchanged, which only delays the detection of an old disk.
 func (local *Store) AdvanceSequence() {
 	table, self := local.Sequences, local.Network.GetView().Self
-	table.mutex.Lock()
-	highest := max(table.highest[self], table.GetOwn())
-	table.mutex.Unlock()
-	// The wall clock also exceeds the values that only unreachable peers have seen of earlier disks.
-	if err := table.save(max(highest+1, uint64(time.Now().UnixMilli()))); err != nil {
-		local.Logger.Debug("the disk sequence did not advance", "error", err)
+	next := max(table.getHighest(self), table.GetOwn()) + 1
+	if !table.hasAdvanced.Load() {
+		// The wall clock also exceeds the values that only unreachable peers have seen of earlier disks.
+		next = max(next, uint64(time.Now().UnixMilli()))
 	}
+	if err := table.save(next); err != nil {
+		local.Logger.Debug("the disk sequence did not advance", "error", err)
+		return
+	}
+	table.hasAdvanced.Store(true)
+}
+
+// getCallerSequence returns the highest sequence number of the caller's disks that this node has seen.
+func (local *Store) getCallerSequence(origin peer.Origin) uint64 {
+	caller, isNode := local.Network.GetView().FindNode(origin.Name)
+	if !isNode {
+		return 0
+	}
+	return local.Sequences.getHighest(caller)
+}
+
+func (table *SequenceTable) getHighest(node clustermap.NodeIndex) uint64 {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.highest[node]
+}
+
+// CheckOwnSequence is MergeSequences for a running node, which a replacement may have stood in for. It acts once per observation,
+// so that a node which cannot save a higher number still catches up.
+func (local *Store) CheckOwnSequence(observedSequence uint64) {
+	table, self := local.Sequences, local.Network.GetView().Self
+	if observedSequence <= max(table.GetOwn(), table.getHighest(self)) {
+		return
+	}
+	// A running lookup or round may have counted this node. Both are void before any other call passes the test above.
+	local.Groups.reset(true)
+	local.OnSuperseded()
+	local.MergeSequences([]wire.DiskSequence{{Node: self, Sequence: observedSequence}})
 }
 
 // MergeSequences adds a peer's observations. If they prove that this node's disks have lost writes,
@@ -125,7 +160,7 @@ func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 		table.ObserveSequence(observed.Node, observed.Sequence)
 		if own := table.GetOwn(); observed.Node == self && observed.Sequence > own {
 			local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
-			if local.Groups.reset(true) {
+			if table.hasAdvanced.Store(false); local.Groups.reset(true) {
 				local.AdvanceSequence()
 			}
 		}

@@ -41,6 +41,8 @@ type Options struct {
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.
 	OnRelease func(ids []videoid.ID)
+	// OnSuperseded runs when this node learns that other disks have served as its own while it was running.
+	OnSuperseded func()
 	// GetPinDigest returns wire.Summary.Pins.
 	GetPinDigest func(group uint32) wire.Digest
 }

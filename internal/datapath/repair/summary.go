@@ -47,7 +47,9 @@ func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View, 
 	}
 	var latencies []time.Duration // Ascending.
 	view = view.TrackEpochs()
-	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
+	for node, response := range peer.FetchSummaryResponses(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
+		repairer.Local.CheckOwnSequence(response.CallerSequence)
+		summaries := response.Summaries
 		latencies = append(latencies, time.Since(result.takenAt))
 		result.medianLatency = latencies[len(latencies)/2]
 		for index, group := range groupsByNode[node] {

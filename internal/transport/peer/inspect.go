@@ -96,13 +96,26 @@ func InspectNodes(
 func FetchSummaries(ctx context.Context, view View, groupsByNode map[clustermap.NodeIndex][]uint32, now time.Time,
 	options Options,
 ) iter.Seq2[clustermap.NodeIndex, []wire.Summary] {
+	return func(yield func(clustermap.NodeIndex, []wire.Summary) bool) {
+		for node, response := range FetchSummaryResponses(ctx, view, groupsByNode, now, options) {
+			if !yield(node, response.Summaries) {
+				return
+			}
+		}
+	}
+}
+
+// FetchSummaryResponses is FetchSummaries with the whole responses.
+func FetchSummaryResponses(ctx context.Context, view View, groupsByNode map[clustermap.NodeIndex][]uint32, now time.Time,
+	options Options,
+) iter.Seq2[clustermap.NodeIndex, *wire.SummarizeResponse] {
 	requests := make(map[clustermap.NodeIndex]*wire.SummarizeRequest, len(groupsByNode))
 	for node, groups := range groupsByNode {
 		requests[node] = &wire.SummarizeRequest{Groups: groups, UnixMillis: now.UnixMilli()}
 	}
-	return func(yield func(clustermap.NodeIndex, []wire.Summary) bool) {
+	return func(yield func(clustermap.NodeIndex, *wire.SummarizeResponse) bool) {
 		for reply := range Broadcast(ctx, view, wire.Summarize, requests, options) {
-			if reply.Err == nil && len(reply.Response.Summaries) == len(groupsByNode[reply.Node]) && !yield(reply.Node, reply.Response.Summaries) {
+			if reply.Err == nil && len(reply.Response.Summaries) == len(groupsByNode[reply.Node]) && !yield(reply.Node, reply.Response) {
 				return
 			}
 		}

@@ -35,6 +35,7 @@ type TombstoneAnswer struct {
 
 // TombstoneAnswers answers ReadTombstones.
 type TombstoneAnswers struct {
-	Answers      []TombstoneAnswer
-	DiskSequence uint64 // As in Summary.
+	Answers        []TombstoneAnswer
+	DiskSequence   uint64 // As in Summary.
+	CallerSequence uint64 // As in SummarizeResponse.
 }

@@ -80,8 +80,8 @@ func (z TombstoneAnswer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TombstoneAnswers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Answers)))
 	for za0001 := range z.Answers {
 		o, err = z.Answers[za0001].MarshalMsg(o)
@@ -91,6 +91,7 @@ func (z *TombstoneAnswers) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.DiskSequence)
+	o = msgp.AppendUint64(o, z.CallerSequence)
 	return
 }
 
@@ -136,6 +137,14 @@ func (z *TombstoneAnswers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallerSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallerSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -154,6 +163,6 @@ func (z *TombstoneAnswers) Msgsize() (s int) {
 	for za0001 := range z.Answers {
 		s += z.Answers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -415,6 +415,8 @@ type SummarizeRequest struct {
 type SummarizeResponse struct {
 	Summaries       []Summary
 	HasUnsavedState bool // A restart may make the node unsynced.
+	// CallerSequence is the highest disk sequence of the caller that the node has seen. Release 0.5.0 omits it.
+	CallerSequence uint64
 }
 
 // DigestBucketsRequest asks for the bucket digests of an inventory.

@@ -4244,8 +4244,8 @@ func (z *SummarizeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SummarizeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Summaries)))
 	for za0001 := range z.Summaries {
 		o, err = z.Summaries[za0001].MarshalMsg(o)
@@ -4255,6 +4255,7 @@ func (z *SummarizeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasUnsavedState)
+	o = msgp.AppendUint64(o, z.CallerSequence)
 	return
 }
 
@@ -4300,6 +4301,14 @@ func (z *SummarizeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallerSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallerSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4318,7 +4327,7 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 	for za0001 := range z.Summaries {
 		s += z.Summaries[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -60,6 +60,11 @@ func listDeletionGuards() []guard {
 			"TestUnregisteredNodeAcknowledgesNoRecord",
 		},
 		{
+			"a former process does not pass the disk sequence of its replacement", "internal/datapath/localstore/sequences.go",
+			"if !table.hasAdvanced.Load() {", "if true {",
+			"TestFormerProcessThatRegainsItsAddressCatchesUpBeforeItCounts",
+		},
+		{
 			"lookup: only synced candidates count", quorumPath,
 			"summary.IsSynced && answer.IsSynced", "true",
 			"TestLookupCountsOnlySyncedCandidates",
