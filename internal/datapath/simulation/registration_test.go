@@ -95,7 +95,8 @@ func TestUnregisteredNodeAcknowledgesNoRecord(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			dataPath := cluster.getProcess(holders[0]).dataPath
 			view := dataPath.Network.GetView()
-			response, err := peer.Call(cluster.ctx, view, holders[1].index, wire.PutTombstones, &wire.IDList{IDs: []videoid.ID{subject.id}}, peer.Options{})
+			request := &wire.IDList{IDs: []videoid.ID{subject.id}}
+			response, err := peer.Call(cluster.ctx, view, holders[1].index, wire.PutTombstones, request, peer.Options{Timeout: time.Second})
 			cluster.requireSuccess(err)
 			if isReady := dataPath.Local.Groups.IsReady(group); isReady != isRegistered || (response.Statuses[0] == wire.StatusOK) != isRegistered {
 				t.Errorf("isRegistered=%t isReady=%t status=%v", isRegistered, isReady, response.Statuses[0])
