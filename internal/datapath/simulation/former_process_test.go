@@ -53,7 +53,7 @@ func TestFormerProcessThatRegainsItsAddressCatchesUpBeforeItCounts(t *testing.T)
 					_ = cluster.readVideo(target, kept) // It starts a lookup, whose outcome does not matter.
 				}
 				if former.Local.Groups.IsSynced(0) {
-					t.Errorf("node=%s counts as synced with records=%v of a video whose tombstone its replacement has acknowledged",
+					cluster.fail(nil, "node=%s counts as synced with records=%v of a video whose tombstone its replacement has acknowledged",
 						target.name, cluster.getRecords(target, deleted))
 				}
 				expectNoBytes(cluster, target, deleted)

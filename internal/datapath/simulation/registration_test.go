@@ -62,7 +62,7 @@ func TestReplacedNodesOfNewGroupDoNotPassForNew(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				for _, replaced := range holders[3:6] {
 					if cluster.getProcess(replaced).dataPath.Local.Groups.IsSynced(subject.id.GetGroup()) {
-						t.Errorf("node=%s counts as synced without its tombstone", replaced.name)
+						cluster.fail(nil, "node=%s counts as synced without its tombstone", replaced.name)
 					}
 				}
 				cluster.startNodes(holders[:3]...)
@@ -99,7 +99,7 @@ func TestUnregisteredNodeAcknowledgesNoRecord(t *testing.T) {
 			response, err := peer.Call(cluster.ctx, view, holders[1].index, wire.PutTombstones, request, peer.Options{Timeout: time.Second})
 			cluster.requireSuccess(err)
 			if isReady := dataPath.Local.Groups.IsReady(group); isReady != isRegistered || (response.Statuses[0] == wire.StatusOK) != isRegistered {
-				t.Errorf("isRegistered=%t isReady=%t status=%v", isRegistered, isReady, response.Statuses[0])
+				cluster.fail(nil, "isRegistered=%t isReady=%t status=%v", isRegistered, isReady, response.Statuses[0])
 			}
 		}
 	})
