@@ -118,7 +118,7 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 		return next, nil
 	}
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
-		change.FreeBytes, change.MassFailureRegions = round.freeBytes, round.verdict.MassFailureRegions
+		change.FreeBytes, change.StoredBytes, change.MassFailureRegions = round.freeBytes, round.storedBytes, round.verdict.MassFailureRegions
 		plan, err := placement.PlanChange(current, change)
 		if err == nil {
 			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
@@ -141,7 +141,9 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	if !mayStartMoves && slices.Equal(l.massFailureRegions, round.verdict.MassFailureRegions) {
 		return nil, nil
 	}
-	plan, err := placement.PlanChange(current, placement.Change{FreeBytes: round.freeBytes, MassFailureRegions: round.verdict.MassFailureRegions})
+	plan, err := placement.PlanChange(current, placement.Change{
+		FreeBytes: round.freeBytes, StoredBytes: round.storedBytes, MassFailureRegions: round.verdict.MassFailureRegions,
+	})
 	if err != nil || plan.IsEmpty() {
 		l.idleEpoch, l.hasFullNodes, l.massFailureRegions = current.Epoch, plan.HasFullNodes, round.verdict.MassFailureRegions
 		return nil, err

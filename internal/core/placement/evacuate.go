@@ -57,7 +57,7 @@ func (p *pool) hasDownCandidateReceiver(slot clustermap.Slot, position int, prev
 }
 
 // chooseReceiver returns the member that should take a slot from a node that is
-// not active, or nil if the move must wait.
+// not active or out of space, or nil if the move must wait.
 func (p *pool) chooseReceiver(group uint32, position int) *member {
 	slots := p.getSlots(group)
 	slot := slots[position]

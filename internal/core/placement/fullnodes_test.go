@@ -1,13 +1,11 @@
 package placement_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -51,9 +49,7 @@ func TestMoveLeavesReceiverThatHasBecomeFull(t *testing.T) {
 	current := placementtest.CreateMap(t, 3, 6)
 	plan, err := placement.PlanChange(current, placement.Change{Drain: []string{current.Nodes[0].Name}})
 	testsupport.RequireSuccess(t, err)
-	var violation error
 	if fullCount, _ := planWithFullNode(t, plan.Map, placement.Change{}); fullCount > 0 {
-		violation = fmt.Errorf("fullCount=%d slots are still moving to the full node", fullCount)
+		t.Errorf("fullCount=%d slots are still moving to the full node", fullCount)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -4,7 +4,8 @@
 // Beyond the invariants of package clustermap, every plan upholds these:
 //   - Only an active node receives a slot, unless an imported group needs one that is down.
 //   - A slot has one move at a time. Its new node is replaced only if that node
-//     is down or removed, and the node that held the data stays listed.
+//     is down or removed, and the node that held the data stays listed. A move
+//     to a node that is out of space may be reversed.
 //   - A move from a serving node starts on a replica candidate only while no
 //     other candidate of that group and region is moving, so that a group's
 //     unsynced candidates stay within the fault budget.
@@ -63,7 +64,7 @@ type Change struct {
 	// FreeBytes is the free capacity of the nodes that have reported it. A node that is far fuller than the others of its
 	// region and cell receives a slot only if no other can.
 	FreeBytes map[clustermap.NodeIndex]int64
-	// StoredBytes is the size of the records in both tiers of the same nodes. Only CheckMergeSpace reads it.
+	// StoredBytes is the size of the records in both tiers of the same nodes. It gives the mean size of a slot.
 	StoredBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
@@ -92,7 +93,7 @@ type Plan struct {
 	// DeferredMoveCount counts the moves that wait for another move to end or
 	// for a machine to become available. For rebalancing it is an estimate.
 	DeferredMoveCount int
-	// HasFullNodes means that other values of Change.FreeBytes may start more moves.
+	// HasFullNodes means that other values of Change.FreeBytes may start more moves: a node is full, or a receiver may become so.
 	HasFullNodes bool
 }
 
@@ -181,8 +182,9 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			pool.fillGroups(pool.groups)
 			continue
 		}
-		pool.markFullMembers(change.FreeBytes)
-		plan.HasFullNodes = plan.HasFullNodes || slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
+		pool.markFullMembers(change)
+		plan.HasFullNodes = plan.HasFullNodes || pool.hasMoveInProgress() ||
+			slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
 		if len(change.MassFailureRegions) > 0 {
 			if !slices.Contains(change.MassFailureRegions, next.Regions[pool.region]) {
 				plan.DeferredMoveCount += pool.evacuateNodes(false)
@@ -190,6 +192,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			continue
 		}
 		plan.DeferredMoveCount += pool.evacuateSlots()
+		pool.relieveReceivers()
 		pool.spreadsNewGroups = pool.needsOldMembersForNewGroups(len(current.Nodes))
 		pool.fillGroups(pool.unassignedGroups)
 		plan.DeferredMoveCount += pool.rebalanceSlots()

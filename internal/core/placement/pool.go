@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -28,6 +29,10 @@ type member struct {
 	quota int
 	// isFull means that a move to the node might never end.
 	isFull bool
+	// isOutOfSpace means that the moves to the node cannot end as they are.
+	isOutOfSpace bool
+	// spareSlotCount estimates how many more slots fit on the node, after those that are moving to it.
+	spareSlotCount float64
 }
 
 func (m *member) getDeficit() float64 { return m.target - float64(m.slotCount) }
@@ -94,7 +99,7 @@ func buildPoolsOfWidth(m *clustermap.Map, width int) []*pool {
 }
 
 func (p *pool) addMember(index clustermap.NodeIndex) {
-	added := &member{node: index, machine: p.m.Nodes[index].Machine, weight: float64(p.m.Nodes[index].Weight)}
+	added := &member{node: index, machine: p.m.Nodes[index].Machine, weight: float64(p.m.Nodes[index].Weight), spareSlotCount: math.Inf(1)}
 	p.members = append(p.members, added)
 	p.memberByNode[index] = added
 	for machine, siblings := range p.machines {
@@ -129,22 +134,6 @@ func (p *pool) computeTargets() {
 		for _, member := range members {
 			member.target = shares[machine] * member.weight / machineWeights[machine]
 		}
-	}
-}
-
-// markFullMembers marks each member that has, for its weight, under a tenth of the free space of the emptiest one.
-func (p *pool) markFullMembers(freeBytes map[clustermap.NodeIndex]int64) {
-	const minFreeShare = 0.1
-	maxBytesPerWeight := 0.0
-	for _, member := range p.members {
-		maxBytesPerWeight = max(maxBytesPerWeight, float64(freeBytes[member.node])/member.weight)
-	}
-	p.isNodeFull = func(node clustermap.NodeIndex) bool {
-		nodeBytes, isKnown := freeBytes[node]
-		return isKnown && float64(nodeBytes)/float64(p.m.Nodes[node].Weight) < minFreeShare*maxBytesPerWeight
-	}
-	for _, member := range p.members {
-		member.isFull = p.isNodeFull(member.node)
 	}
 }
 
@@ -187,6 +176,9 @@ func (p *pool) assignSlot(group uint32, position int, receiver *member) {
 	}
 	slot.Node = receiver.node
 	receiver.countSlots(position, 1)
+	if hasData {
+		receiver.reserveSlot()
+	}
 }
 
 // canReceive reports whether the holders of a group stay on distinct machines

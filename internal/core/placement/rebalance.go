@@ -118,7 +118,7 @@ func (r *rebalancer) moveSlots(listSources func() []*member) {
 			return
 		}
 		index := findExtremeDeficit(receivers, +1)
-		if !r.moveSlotTo(receivers[index], sources) {
+		if !r.moveSlotTo(receivers[index], sources) || receivers[index].isFull {
 			receivers = slices.Delete(receivers, index, index+1)
 		}
 	}

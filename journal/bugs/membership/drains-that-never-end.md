@@ -10,11 +10,10 @@ An independent test of membership found three triggers.
 
 Letting the paused demoter release those replicas was rejected, because its batch also releases the other holders' replicas.
 
-## Open
+## A failed attempt
 
-A receiver that becomes full during its move keeps the slot, and the move waits until it has space. A slot lists one previous holder. A third node would remove the receiver from
+A receiver that became full during its move still kept the slot. A slot lists one previous holder. A third node would remove the receiver from
 the list while it has the only copy of the fragments handed off so far, which makes those videos less durable. A second previous holder needs a new format of the map.
 Reversing the move needs none, and was tried. It passed the test below, but not a model of a drain with finite disks: the handoff back frees the receiver's space, so the planner chose it again.
 In 5 of 9 combinations of free space the drain had not ended after 1,000 plans and 7,029 moves, against 51 moves in the others. That is worse than waiting, so the change was discarded.
-To end the cycle, the planner would need the size of each slot or a stored list of failed receivers, and it has neither.
-`TestMoveLeavesReceiverThatHasBecomeFull` is an expected failure.
+[An estimate of the slot size](full-receiver.md) later ended that cycle.
