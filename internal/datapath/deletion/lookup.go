@@ -44,7 +44,7 @@ type LookupOptions struct {
 	// IsDiskOutdated reports whether node is known to have had a higher disk sequence number.
 	IsDiskOutdated func(node clustermap.NodeIndex, diskSequence uint64) bool
 	// CheckOwnSequence takes the highest disk sequence number of this node that a candidate has seen.
-	CheckOwnSequence func(observedSequence uint64)
+	CheckOwnSequence func(observedSequence uint64) (wasOutdated bool)
 	// CheckRecords fails unless holders deliver the video from their disks.
 	CheckRecords func(ctx context.Context, id videoid.ID) error
 	Registerer   prometheus.Registerer

@@ -151,7 +151,9 @@ func (lookups *Lookups) askCandidate(
 	if err != nil || len(response.Answers) != len(ids) {
 		return nil
 	}
-	lookups.CheckOwnSequence(response.CallerSequence)
+	if lookups.CheckOwnSequence(response.CallerSequence) { // The read may have counted this node's own answer.
+		return slices.Repeat([]wire.TombstoneAnswer{{Status: wire.StatusStale}}, len(ids))
+	}
 	if lookups.IsDiskOutdated(node, response.DiskSequence) {
 		for index := range response.Answers {
 			response.Answers[index].IsSynced = false

@@ -141,15 +141,16 @@ func (table *SequenceTable) getHighest(node clustermap.NodeIndex) uint64 {
 
 // CheckOwnSequence is MergeSequences for a running node, which a replacement may have stood in for. It acts once per observation,
 // so that a node which cannot save a higher number still catches up.
-func (local *Store) CheckOwnSequence(observedSequence uint64) {
+func (local *Store) CheckOwnSequence(observedSequence uint64) (wasOutdated bool) {
 	table, self := local.Sequences, local.Network.GetView().Self
 	if observedSequence <= max(table.GetOwn(), table.getHighest(self)) {
-		return
+		return false
 	}
 	// A running lookup or round may have counted this node. Both are void before any other call passes the test above.
 	local.Groups.reset(true)
 	local.OnSuperseded()
 	local.MergeSequences([]wire.DiskSequence{{Node: self, Sequence: observedSequence}})
+	return true
 }
 
 // MergeSequences adds a peer's observations. If they prove that this node's disks have lost writes,
