@@ -1,8 +1,10 @@
 package blobstore
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"slices"
 	"sync"
@@ -33,6 +35,9 @@ func (ballast *ballast) hasSize(sizeBytes int64) bool { return ballast.sizeBytes
 // getBallastBytes returns a power of two, so that the file is seldom replaced.
 func (volume *volume) getBallastBytes(usage *volumeUsage) int64 {
 	sizeBytes := max(pageBytes, 2*volume.getDeletionBytes(usage), min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
+	if volume.erasureTakesSpace { // The rounded size still holds a compaction, which replaces erasure on a full disk.
+		sizeBytes = max(sizeBytes, 2*(min(usage.allocatedBytes, volume.space.getSegmentBytes())+2*minCheckpointFreeBytes))
+	}
 	return 1 << (bits.Len64(uint64(sizeBytes)) - 1)
 }
 
@@ -61,7 +66,11 @@ func (volume *volume) restoreBallast() error {
 		return err
 	}
 	temporaryName := ballastFileName + temporarySuffix
-	err := volume.preallocateFile(temporaryName, sizeBytes)
+	allocateFile := volume.preallocateFile
+	if volume.erasureTakesSpace {
+		allocateFile = volume.writeRandomFile
+	}
+	err := allocateFile(temporaryName, sizeBytes)
 	if err == nil {
 		err = volume.probeSpace(ballastProbeName, videoid.ChunkBytes)
 	}
@@ -109,6 +118,16 @@ func (directory directory) preallocateFile(name string, sizeBytes int64) error {
 		return err
 	}
 	return nil
+}
+
+// writeRandomFile occupies sizeBytes also on a file system that ignores fallocate and compresses zeros.
+func (directory directory) writeRandomFile(name string, sizeBytes int64) error {
+	file, err := directory.createFile(name)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, rand.Reader, sizeBytes)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // probeSpace fails unless an inode and sizeBytes can be allocated, which also tests the quotas.

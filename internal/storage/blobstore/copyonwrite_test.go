@@ -2,6 +2,7 @@ package blobstore_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,11 +14,12 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
-// A full file system that cannot overwrite in place refuses every change of an existing segment.
-func TestFullCopyOnWriteVolumeErases(t *testing.T) {
+// eraseOnFullCopyOnWriteVolume refuses every change of the segment of a deleted video, as a full file system that cannot
+// overwrite in place does. Unless hasBallast is set, it refuses new segments too.
+func eraseOnFullCopyOnWriteVolume(t *testing.T, hasBallast bool) (violation error) {
 	var fullPath atomic.Value
 	harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt && op.Path == fullPath.Load() {
+		if path := fullPath.Load(); op.Kind == errorfs.OpFileWriteAt && (op.Path == path || path != nil && !hasBallast && strings.HasPrefix(op.Path, "/data/capacity")) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -27,9 +29,29 @@ func TestFullCopyOnWriteVolumeErases(t *testing.T) {
 	path, _ := harness.LocateRecord(records[0].Key)
 	fullPath.Store(path)
 	storetest.PutRecords(t, harness, storetest.NewRecord(0, blobstore.KindTombstone, 0))
-	var violation error
 	if err := harness.ReclaimSpace(); harness.hasPayloadBytes(records[0]) {
 		violation = errors.Join(errors.New("the segment still has the bytes of the deleted video"), err)
 	}
-	knownbug.ExpectFailure(t, violation)
+	storetest.ExpectRecords(t, harness, records[1:]...)
+	return violation
+}
+
+func TestFullCopyOnWriteVolumeErases(t *testing.T) {
+	storetest.ExpectError(t, eraseOnFullCopyOnWriteVolume(t, true), nil)
+}
+
+// The volume was full before it could allocate its ballast.
+func TestFullCopyOnWriteVolumeWithoutBallastErases(t *testing.T) {
+	knownbug.ExpectFailure(t, eraseOnFullCopyOnWriteVolume(t, false))
+}
+
+func TestBallastOfCopyOnWriteVolumeHoldsACompaction(t *testing.T) {
+	const totalBytes, segmentBytes = 64 << 20, 1 << 20
+	harness := newMemoryHarness(t, withLimits(0, totalBytes))
+	harness.StopMaintenance()
+	storetest.PutRecords(t, harness, storetest.NewRecords(0, 30, blobstore.KindFragment, 70_000)...)
+	harness.expectSuccess(harness.AssumeCopyOnWrite())
+	if ballastBytes := len(harness.readFile("/data/capacity/BALLAST")); ballastBytes < segmentBytes+128<<10 {
+		t.Errorf("ballastBytes=%d segmentBytes=%d", ballastBytes, segmentBytes)
+	}
 }

@@ -76,18 +76,29 @@ func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (
 				continue
 			}
 		}
-		if segment.isCheaperToCompact() {
-			volume.log.sealSegment(number)
-			// Erasure in place needs no space, so it follows a failed compaction. reclaimSpace repeats that, and reports its error.
-			if volume.handleError(store.compactSegment(volume, number)) == nil || store.isClosed.Load() {
-				continue
-			}
-		}
-		if eraseErr := volume.handleError(volume.eraseSegment(number, &segment)); eraseErr != nil && err == nil {
+		if eraseErr := store.eraseOrCompactSegment(volume, number, &segment); eraseErr != nil && err == nil {
 			err = fmt.Errorf("erase segment=%d: %w", number, eraseErr)
 		}
 	}
 	return volume.handleError(err)
+}
+
+// eraseOrCompactSegment tries the other method if one lacks space. reclaimSpace repeats a failed compaction, and reports its error.
+func (store *DiskStore) eraseOrCompactSegment(volume *volume, number uint32, snapshot *segmentState) error {
+	tryCompaction := func() bool {
+		volume.log.sealSegment(number)
+		return volume.handleError(store.compactSegment(volume, number)) == nil || store.isClosed.Load()
+	}
+	// Erasures that take space would use up the ballast, whereas a compaction returns it.
+	prefersCompaction := snapshot.isCheaperToCompact() || volume.erasureTakesSpace && volume.space.ballast.isReleased.Load()
+	if prefersCompaction && tryCompaction() {
+		return nil
+	}
+	err := volume.handleError(volume.eraseSegment(number, snapshot))
+	if errors.Is(err, ErrFull) && !prefersCompaction && tryCompaction() {
+		return nil
+	}
+	return err
 }
 
 // eraseSegment durably erases the bytes that were dead in snapshot. It keeps the headers, by which a scan skips the holes.

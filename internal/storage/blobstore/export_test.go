@@ -104,3 +104,13 @@ func (store *DiskStore) CoalesceSegments() (err error) {
 	}
 	return err
 }
+
+// AssumeCopyOnWrite treats the capacity volumes like those on ZFS, and allocates their ballasts. Maintenance must be stopped.
+func (store *DiskStore) AssumeCopyOnWrite() (err error) {
+	set := store.volumes.Load()
+	for _, volume := range set.volumes[set.fastCount:] {
+		volume.erasureTakesSpace = true
+		err = errors.Join(err, volume.restoreBallast())
+	}
+	return err
+}

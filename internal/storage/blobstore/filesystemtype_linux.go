@@ -3,12 +3,26 @@ package blobstore
 import (
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 const zfsSuperMagic = 0x2fc12fc1
+
+var copyOnWriteNames = map[uint32]string{
+	unix.BTRFS_SUPER_MAGIC: "btrfs", zfsSuperMagic: "zfs", unix.BCACHEFS_SUPER_MAGIC: "bcachefs",
+	unix.F2FS_SUPER_MAGIC: "f2fs", unix.NILFS_SUPER_MAGIC: "nilfs2",
+}
+
+func (directory directory) isOnCopyOnWriteFileSystem() (isCopyOnWrite bool) {
+	_ = directory.route(directory.path, func(_ vfs.FS, path string) error { // The first write reports an error of the path.
+		isCopyOnWrite = copyOnWriteNames[getFileSystemMagic(path)] != ""
+		return nil
+	})
+	return isCopyOnWrite
+}
 
 // checkFileSystemType refuses the file systems on which a promise of the store does not hold.
 func checkFileSystemType(path string) error { return checkFileSystemMagic(getFileSystemMagic(path)) }
@@ -21,10 +35,6 @@ func getFileSystemMagic(path string) uint32 {
 
 func checkFileSystemMagic(magic uint32) error {
 	const advice = "use ext4 or XFS"
-	copyOnWriteNames := map[uint32]string{
-		unix.BTRFS_SUPER_MAGIC: "btrfs", zfsSuperMagic: "zfs", unix.BCACHEFS_SUPER_MAGIC: "bcachefs",
-		unix.F2FS_SUPER_MAGIC: "f2fs", unix.NILFS_SUPER_MAGIC: "nilfs2",
-	}
 	networkNames := map[uint32]string{unix.NFS_SUPER_MAGIC: "nfs", unix.CIFS_SUPER_MAGIC: "cifs", unix.SMB2_SUPER_MAGIC: "smb"}
 	if name := copyOnWriteNames[magic]; name != "" {
 		return fmt.Errorf("fileSystem=%s never overwrites in place, so it cannot erase a deleted video while it is full: %s", name, advice)

@@ -62,6 +62,7 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 	if volume.shouldRewriteSegments, err = volume.disableCopyOnWrite(); err != nil && !errors.Is(err, fs.ErrPermission) && !isOutOfSpace(err) {
 		return result, fmt.Errorf("disable copy-on-write: %w", err)
 	}
+	volume.erasureTakesSpace = !volume.shouldRewriteSegments && volume.isOnCopyOnWriteFileSystem()
 	document := &stateDocument{}
 	if isFound, err := volume.readOptionalDocument(stateFileName, document); err != nil {
 		return result, err

@@ -43,12 +43,14 @@ type volume struct {
 	handle                *diskhandle.Handle
 	lock                  io.Closer
 	shouldRewriteSegments bool // those that are copy-on-write
-	codec                 *codec
-	index                 *index
-	files                 fileCache
-	badSectors            *badSectorTracker
-	log                   segmentLog
-	space                 spaceBudget
+	// erasureTakesSpace means that the file system is copy-on-write, and that the volume cannot disable that.
+	erasureTakesSpace bool
+	codec             *codec
+	index             *index
+	files             fileCache
+	badSectors        *badSectorTracker
+	log               segmentLog
+	space             spaceBudget
 
 	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
 	erasureDueSince atomic.Pointer[time.Time]
