@@ -10,6 +10,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,14 +24,34 @@ import (
 // Each read starts its node's silence, which only the next health check ends.
 func TestHAProxyRepeatsNoOverlappingSlowReads(t *testing.T) {
 	t.Parallel()
+	checkSlowReadsAreSentOnce(t, func(string, http.ResponseWriter) {})
+}
+
+// Each health check of the other region is a silence of one round trip.
+func TestHAProxyRepeatsNoSlowReadInADistantRegion(t *testing.T) {
+	t.Parallel()
+	checkSlowReadsAreSentOnce(t, func(nodeName string, writer http.ResponseWriter) {
+		if strings.HasPrefix(nodeName, "east") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}
+
+func checkSlowReadsAreSentOnce(t *testing.T, serveCheck func(nodeName string, writer http.ResponseWriter)) {
 	const readCount = 50
-	var receivedCount atomic.Int64
-	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+	var receivedCount, checkCount atomic.Int64
+	proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == mockVideoPath {
 			receivedCount.Add(1)
 			wait.Sleep(request.Context(), 1500*time.Millisecond)
+		} else {
+			serveCheck(nodeName, writer)
+			checkCount.Add(1)
 		}
 	}).withMockRoutes().startPlainHAProxy()
+	waitUntilAtLeast(t, &checkCount, 30)
 	// On a busy machine a node may answer a check late, which rightly moves a read.
 	testcluster.WaitUntil(t, "each read of one round reaches one node", func() error {
 		receivedCount.Store(0)
