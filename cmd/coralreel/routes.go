@@ -34,7 +34,7 @@ Run it on the proxy's machine, where it resolves the nodes' host names. It print
 file that has changed: reload the proxy then. Repeat it after nodes were added, removed
 or readdressed. Outdated routes cost only time, because any node answers for any video.`,
 		Example: `  coralreel routes --region east /etc/haproxy/haproxy.cfg | grep . && systemctl reload haproxy`,
-		Args: cobra.ExactArgs(1),
+		Args:    cobra.ExactArgs(1),
 	}
 	flags := addTargetFlags(command)
 	region := command.Flags().String("region", "", "`REGION` of the proxy")

@@ -20,4 +20,8 @@ so a read whose node hangs just after answering another would wait for 10 minute
 
 **Test.** `TestHAProxyHotReadsStayFastWithAHungNode`, which is expected to fail.
 
-**Later.** [The proxies for a region of 800 nodes](../../proxies-at-scale.md) supersede this entry and its expected failures.
+**Later.** [Routes now avoid a silent node](../../proxies-at-scale.md) after 20 ms, so hot p99 is 8 ms with a node paused at 1,000 reads a second.
+`TestProxiesAvoidAHungNodeWithinTheHotReadLimit` gives those later reads 50 ms each. The reads of the first 20 ms still take 500 ms, which `TestHAProxyHotReadsStayFastWithAHungNode` shows.
+
+**Tried again:** a decision after 25 ms, which moves a read if its node has been silent for 20 ms. That test's reads then met the limit. But 50 slow reads of healthy nodes reached them 208 times,
+and reads in a hung region used up their moves before its removal, and got no response. It was reverted.

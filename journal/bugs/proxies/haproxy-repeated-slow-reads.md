@@ -9,6 +9,5 @@
 **Fix.** A read moves only if a health check is also 50 ms late, or if the silence exceeds 450 ms.
 
 **Cost.** A read whose node hangs 150 to 350 ms after it has begun to work on it moved always on a busy node, and now moves only if a check has followed in time. A read that reaches a hung node moves as before.
-A check of a node in another region takes over 50 ms, so a slow read there can still be repeated, though less often.
 
 **Test.** `TestHAProxyRepeatsNoOverlappingSlowReads`.
