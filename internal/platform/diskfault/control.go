@@ -36,7 +36,7 @@ type Kind uint32
 // The kinds of fault.
 const (
 	KindHealthy     Kind = iota
-	KindFull             // Only the space of files that are removed from now on is available; a write beyond it returns ENOSPC.
+	KindFull             // Only the space of the files that are removed and the holes that are punched from now on is available; a write beyond it returns ENOSPC.
 	KindBadSectors       // A read of Fault.BadSectors returns EIO, ENODATA, EILSEQ or EBADMSG.
 	KindWriteErrors      // Every write returns EIO.
 	KindSyncErrors       // Every fsync returns EIO.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/diskfault"
 )
@@ -128,4 +129,14 @@ func TestSlowAndStalledDisksDelayOperations(t *testing.T) {
 			timer.Stop()
 		}
 	})
+}
+
+func TestFullDiskOffersTheSpaceOfHoles(t *testing.T) {
+	f := newFixture(t)
+	f.control.SetFault(0, diskfault.Fault{Kind: diskfault.KindFull})
+	punchErr := unix.Fallocate(int(f.files[0].Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, diskfault.SectorBytes)
+	err := errors.Join(punchErr, f.files[0].SyncData())
+	if usage := requireValue(f.fileSystem.GetDiskUsage(f.directories[0])); err != nil || usage.AvailBytes != diskfault.SectorBytes {
+		t.Errorf("err=%v usage=%+v expectedAvailableBytes=%d", err, usage, diskfault.SectorBytes)
+	}
 }

@@ -1,6 +1,7 @@
 package diskfault
 
 import (
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,8 @@ type faultyFile struct {
 	path       string
 	isReadOnly bool
 	offset     int64 // of Read and Write
+	// allocatedBytes is the space of the file on a full disk before a caller took its descriptor, or 0.
+	allocatedBytes atomic.Int64
 }
 
 // Fd hides the descriptor during a fault that affects reads, so that none bypasses ReadAt.
@@ -19,7 +22,21 @@ func (f *faultyFile) Fd() uintptr {
 	if kind := f.disk.getKind(); f.isReadOnly && (kind == KindBadSectors || kind == KindDead || kind == KindSlow || kind == KindStalled) {
 		return vfs.InvalidFd
 	}
+	if !f.isReadOnly && f.disk.getKind() == KindFull {
+		if info, err := f.Stat(); err == nil {
+			f.allocatedBytes.CompareAndSwap(0, getAllocatedBytes(info))
+		}
+	}
 	return f.File.Fd()
+}
+
+// creditHoles gives a full disk the space of the holes that were punched through the descriptor.
+func (f *faultyFile) creditHoles() {
+	if previousBytes := f.allocatedBytes.Swap(0); previousBytes > 0 {
+		if info, err := f.Stat(); err == nil {
+			f.disk.availableBytes.Add(max(0, previousBytes-getAllocatedBytes(info)))
+		}
+	}
 }
 
 func (f *faultyFile) injectReadFault(offset, length int64) error {
@@ -115,5 +132,6 @@ func (f *faultyFile) SyncData() error {
 	if err := f.disk.injectFault(operationSync, f.path); err != nil {
 		return err
 	}
+	f.creditHoles()
 	return f.File.SyncData()
 }

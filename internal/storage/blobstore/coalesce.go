@@ -28,9 +28,9 @@ const maxRunRecordCount = 64 << 10
 
 // runRecord is a record of a run. Only a live one has an ID.
 type runRecord struct {
-	liveID       *videoid.ID
-	start, end   int64
-	isBatchStart bool
+	liveID                    *videoid.ID
+	start, end                int64
+	isBatchStart, isTombstone bool
 }
 
 // recordRun is a sequence of adjacent records of a segment.
@@ -131,8 +131,8 @@ func (store *DiskStore) coalesceSegment(volume *volume, number uint32) error {
 		coalescing.file = file
 		err := coalescing.voidDeadRuns()
 		maxMoveBytes := volume.getMaxMoveBytes()
-		// Without holes, a relocation would only take space. This range is beyond the end of the file.
-		if err == nil && maxMoveBytes > 0 && punchHole(file.Fd(), segment.SizeBytes+pageBytes, pageBytes) == nil {
+		// Unless a hole frees its pages, a relocation only takes space. This range is beyond the end of the file.
+		if err == nil && maxMoveBytes > 0 && !volume.erasureTakesSpace && punchHole(file.Fd(), segment.SizeBytes+pageBytes, pageBytes) == nil {
 			err = coalescing.scanRuns(maxMoveBytes, coalescing.relocateRun)
 		}
 		if err == nil {
@@ -186,8 +186,8 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 			if slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
 				current.liveID = new(record.ID)
 			}
-			isLastTombstone := record.action == actionPut && record.Kind == KindTombstone && !entry.hasKind(KindTombstone)
-			if isLastTombstone || current.liveID != nil && record.getRecordBytes() > maxLiveRecordBytes {
+			current.isTombstone = record.action == actionPut && record.Kind == KindTombstone
+			if current.isTombstone && !entry.hasKind(KindTombstone) || current.liveID != nil && record.getRecordBytes() > maxLiveRecordBytes {
 				return nil
 			}
 			if len(run) == maxRunRecordCount || len(run) > 0 && run[len(run)-1].end != current.start || slices.Contains(coalescing.replayStarts, at) {
@@ -248,7 +248,7 @@ func (coalescing *segmentCoalescing) relocateRun(run recordRun) error {
 	}
 	volume, compaction := coalescing.volume, &coalescing.compaction
 	for count := 0; count < len(run); {
-		maxMoveBytes := volume.getMaxMoveBytes()
+		maxMoveBytes, firstIndex := volume.getMaxMoveBytes(), count
 		for ; count < len(run); count++ {
 			if record := run[count]; record.liveID != nil {
 				recordBytes := record.end - record.start
@@ -261,6 +261,9 @@ func (coalescing *segmentCoalescing) relocateRun(run recordRun) error {
 		coalescing.movedBytes += compaction.stepBytes
 		if err := compaction.moveStep(); err != nil {
 			return err
+		}
+		if slices.ContainsFunc(run[firstIndex:count], func(record runRecord) bool { return record.isTombstone }) {
+			compaction.store.state.renewStamp(volume) // A corrupt copy must not pass for a torn commit.
 		}
 		volume.index.requireErasureMarks()
 		if err := coalescing.writeVoidRecords(coalescing.newVoidRecord(run[:count])); err != nil {

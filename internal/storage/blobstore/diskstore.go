@@ -37,6 +37,8 @@ type DiskStore struct {
 	fileValues  fileValueTable
 	reserve     reserveArbiter
 
+	reclamationTimedOutAt atomic.Pointer[time.Time] // see retryTombstones
+
 	// mutationGate is shared by mutations, and exclusive in Close.
 	mutationGate sync.RWMutex
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -175,4 +176,39 @@ func TestRestartCountsNoRelocatedRecordWhoseCopyIsErased(t *testing.T) {
 	harness.restartWith(func() {})
 	harness.expectRecordCount(1)
 	storetest.ExpectRecords(t, harness, records[1])
+}
+
+func TestCorruptCopyOfRelocatedTombstoneClearsValues(t *testing.T) {
+	t.Parallel()
+	for _, canWriteState := range []bool{false, true} {
+		var refusesCheckpoints, refusesState atomic.Bool
+		harness := newDiskHarness(t, func(options *blobstore.Options) {
+			options.WrapFileSystem = func(base vfs.FS) vfs.FS {
+				return errorfs.Wrap(base, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if name := filepath.Base(op.Path); op.Kind == errorfs.OpCreate &&
+						(name == "STATE.tmp" && refusesState.Load() || name == "ingest.tmp" && refusesCheckpoints.Load()) {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+			}
+		})
+		harness.StopMaintenance()
+		fragments, tombstone := storetest.NewRecords(1, 12, blobstore.KindFragment, 1000), storetest.NewRecord(0, blobstore.KindTombstone, 0)
+		storetest.PutRecords(t, harness, slices.Concat(fragments[:6], []blobstore.Record{tombstone}, fragments[6:])...)
+		harness.expectSuccess(errors.Join(harness.SetValue("name", []byte("caught up")), harness.Drop(storetest.ListKeys(fragments))))
+		if !canWriteState { // Only the index then shows the loss.
+			harness.expectSuccess(harness.WriteCheckpoints())
+		}
+		refusesCheckpoints.Store(true)
+		refusesState.Store(!canWriteState)
+		sourcePath, _ := harness.LocateRecord(tombstone.Key)
+		harness.expectSuccess(harness.CoalesceSegments())
+		if path, _ := harness.LocateRecord(tombstone.Key); path == sourcePath {
+			t.Fatal("the tombstone was not relocated")
+		}
+		harness.flipByte(tombstone.Key, 1)
+		harness.restartWith(func() { refusesState.Store(false) })
+		harness.expectValue("")
+	}
 }

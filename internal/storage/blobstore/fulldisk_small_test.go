@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
@@ -104,14 +105,15 @@ func (file *limitedFile) Preallocate(offset, length int64) error {
 
 // smallVideoScenario deletes, in random order, the videos with which a node has filled its only working volume.
 type smallVideoScenario struct {
-	fragmentBytes  int
-	totalBytes     int64
-	isReserveTaken bool
+	fragmentBytes     int
+	totalBytes        int64
+	isReserveTaken    bool
+	hasAbortedUploads bool // Their markers take all space that they may.
 }
 
 func TestDeletesOfSmallVideosFreeAFullDisk(t *testing.T) {
 	t.Parallel()
-	for _, scenario := range []smallVideoScenario{{700, 4 << 20, false}, {700, 4 << 20, true}, {3000, 8 << 20, true}} {
+	for _, scenario := range []smallVideoScenario{{700, 4 << 20, false, true}, {700, 4 << 20, true, false}, {3000, 4 << 20, true, false}} {
 		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) { synctest.Test(t, scenario.runScenario) })
 	}
 }
@@ -141,6 +143,16 @@ func (scenario smallVideoScenario) runScenario(t *testing.T) {
 	if scenario.isReserveTaken {
 		limited.takeFreeSpace()
 	}
+	signer := videotest.NewSigner()
+	for number := 0; scenario.hasAbortedUploads; number += batchCount {
+		markers := storetest.NewRecords(2<<20+number, batchCount, blobstore.KindTombstone, 0)
+		for index := range markers {
+			markers[index].ID = signer.IssueAbortMarker(markers[index].ID)
+		}
+		if cmp.Or(harness.Put(markers)...) != nil {
+			break
+		}
+	}
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(fragments), func(a, b int) { fragments[a], fragments[b] = fragments[b], fragments[a] })
 	tombstones := make([]blobstore.Record, len(fragments))
 	for index, fragment := range fragments {
@@ -160,7 +172,6 @@ func (scenario smallVideoScenario) runScenario(t *testing.T) {
 	}
 	time.Sleep(5 * time.Minute)
 	usage, _ := limited.GetDiskUsage("")
-	t.Logf("videoCount=%d usage=%+v", len(fragments), usage)
 	if minFreedBytes := uint64(len(fragments) * scenario.fragmentBytes * 3 / 4); usage.AvailBytes < minFreedBytes {
 		t.Errorf("availableBytes=%d minFreedBytes=%d", usage.AvailBytes, minFreedBytes)
 	}

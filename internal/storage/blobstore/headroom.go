@@ -20,6 +20,7 @@ const (
 
 	// A Put repeats the tombstones that lack space for maxReclamationWait, in batches that fit into one page.
 	maxReclamationWait       = 2 * time.Second
+	reclamationWaitBackoff   = 10 * time.Second
 	reclamationRetryInterval = 20 * time.Millisecond
 	maxRetriedTombstoneCount = pageBytes / headerBytes
 
@@ -74,17 +75,28 @@ func freesPage(op *operation) bool {
 	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old location) bool { return old.blob != 0 || old.payloadBytes >= 2*pageBytes })
 }
 
+func makesGarbage(op *operation) bool { return isTombstoneWrite(op) && len(*op.entry) > 0 }
+
+func isDelete(op *operation) bool { return isTombstoneWrite(op) && !op.ID.IsAbortMarker() }
+
 // leavesHeadroom reports whether operations may be committed. pendingBytes includes them.
 func (volume *volume) leavesHeadroom(operations []*operation, pendingBytes int64) bool {
+	headroomBytes := volume.getRelocationHeadroomBytes()
 	switch {
 	case operations[0].isRelocation || slices.ContainsFunc(operations, freesPage):
 		return true
 	case !slices.ContainsFunc(operations, isTombstoneWrite):
 		return !volume.hasSpaceOnlyForTombstones()
+	case headroomBytes < 2*pageBytes || !volume.maintenance.isStarted(): // No relocation could use the headroom.
+		return true
+	case slices.ContainsFunc(operations, makesGarbage):
+		return volume.checkAvailableBytes(headroomBytes+pendingBytes) == nil ||
+			len(operations) <= maxRetriedTombstoneCount && volume.space.headroom.isAvailable.Swap(false)
+	case slices.ContainsFunc(operations, isDelete): // It frees nothing here, so it leaves some space to those that do.
+		return volume.checkAvailableBytes(headroomBytes*5/4+pendingBytes) == nil
+	default: // The uploads that a full cluster refuses never end.
+		return !volume.hasSpaceOnlyForTombstones()
 	}
-	headroomBytes := volume.getRelocationHeadroomBytes()
-	return headroomBytes < 2*pageBytes || !volume.maintenance.isStarted() || volume.checkAvailableBytes(headroomBytes+pendingBytes) == nil ||
-		len(operations) <= maxRetriedTombstoneCount && volume.space.headroom.isAvailable.Swap(false)
 }
 
 // commitAboveHeadroom is commitWithBallast, unless operations would take the headroom that they must leave.
@@ -111,23 +123,30 @@ func (volume *volume) commitAboveHeadroom(operations []*operation) {
 	volume.commitWithBallast(operations)
 }
 
-// retryTombstones repeats the tombstones among records whose errs are ErrFull, while maintenance may free space for them.
+// retryTombstones repeats the deletes among records whose errs are ErrFull, while maintenance may free space for them.
+// After a wait in vain, deletes do not wait for a while, so that they do not queue up on a disk that stays full.
 func (store *DiskStore) retryTombstones(records []Record, errs []error) {
 	var refused []int
 	for index, err := range errs {
-		if records[index].Kind == KindTombstone && errors.Is(err, ErrFull) {
+		if record := &records[index]; record.Kind == KindTombstone && errors.Is(err, ErrFull) && !record.ID.IsAbortMarker() {
 			refused = append(refused, index)
 		}
 	}
 	if len(refused) == 0 {
 		return
 	}
+	lastTimeout := store.reclamationTimedOutAt.Load()
+	mayWait := lastTimeout == nil || time.Since(*lastTimeout) >= reclamationWaitBackoff
 	for deadline := time.Now().Add(maxReclamationWait); len(refused) > 0; {
 		batch := refused[:min(len(refused), maxRetriedTombstoneCount)]
 		store.putRecords(records, slices.Clone(batch), errs)
-		if !slices.ContainsFunc(batch, func(index int) bool { return errors.Is(errs[index], ErrFull) }) {
+		switch {
+		case !slices.ContainsFunc(batch, func(index int) bool { return errors.Is(errs[index], ErrFull) }):
 			refused = refused[len(batch):]
-		} else if time.Now().After(deadline) || !store.requestReclamation() || !store.sleepUnlessClosed(reclamationRetryInterval) {
+		case !store.requestReclamation() || !mayWait || !store.sleepUnlessClosed(reclamationRetryInterval):
+			return
+		case time.Now().After(deadline):
+			store.reclamationTimedOutAt.Store(new(time.Now()))
 			return
 		}
 	}

@@ -159,9 +159,12 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	}
 	replay.compareWithDocuments()
 	volume.auditSegments(segments)
+	tombstoneCount := volume.index.getUsage().RecordCounts[KindTombstone]
 	if err := volume.verifyMarkedSegments(segments); err != nil {
 		return result, err
 	}
+	// The replay has not found the copy of a relocated tombstone.
+	replay.hasLostRecords = replay.hasLostRecords || volume.index.getUsage().RecordCounts[KindTombstone] < tombstoneCount
 	if err := volume.dropReplicasWithoutBlob(blobs); err != nil {
 		return result, err
 	}

@@ -11,6 +11,7 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 
 - Coalescing relocates the live records between dead ones in steps, and punches a hole behind each step. That needs a few pages and no checkpoint.
 - Other writes leave a headroom to tombstones, and tombstones leave one to relocation. A tombstone waits for reclamation instead of taking that.
+- Tombstones that free nothing on a volume leave more. On ext4, the abort markers of refused uploads had otherwise taken both headrooms.
 - The ballast grows with the number of records, so that it covers both when another program fills the disk.
 - Checkpoints stop once their unmerged tables would take what deletes free.
 

@@ -91,6 +91,16 @@ func listStoreGuards() []guard {
 			"TestRestartCountsNoRelocatedRecordWhoseCopyIsErased",
 		},
 		{
+			"the store records the end of a relocated tombstone", storeDirectory + "coalesce.go",
+			"compaction.store.state.renewStamp(volume)", "",
+			"TestCorruptCopyOfRelocatedTombstoneClearsValues",
+		},
+		{
+			"the store counts a relocated tombstone without a copy as lost", storeDirectory + "recovery.go",
+			"< tombstoneCount", "> tombstoneCount",
+			"TestCorruptCopyOfRelocatedTombstoneClearsValues",
+		},
+		{
 			"the store starts no replay inside a void record", storeDirectory + "truncation.go",
 			"max(logEnd.Offset, contiguousEnds[logEnd.Segment])", "max(logEnd.Offset, 0)",
 			"TestReplayStartsInNoVoidRecord",
