@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
 // With a region down, the group needs all six other candidates. The targets that remain have sealed their chunks.
@@ -58,4 +59,32 @@ func TestLargeUploadLeavesGroupThatLosesOneTargetAtItsSeal(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With a region down, each group needs three of the five nodes of both other regions. Soon each group has a node that has failed before.
+func TestRestartedUploadUsesNodeWhoseDiskHasRecovered(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.groupCount = 40
+	runSimulation(t, settings, func(cluster *cluster) {
+		cluster.waitUntilReady()
+		cluster.crashNodes(cluster.listRegionNodes(2)...)
+		time.Sleep(10 * time.Second)
+		gateway := cluster.getProcess(cluster.listRegionNodes(0)[0])
+		for range 4 {
+			var failing atomic.Pointer[node]
+			cluster.setInterceptor(func(current step) error {
+				target := current.process.node
+				if isWrite(current, target) && target.region == 1 && len(current.write.Keys) > 0 && isReplicaWrite(current) &&
+					(failing.CompareAndSwap(nil, target) || failing.Load() == target) {
+					return blobstore.ErrUnavailable
+				}
+				return nil
+			})
+			_, err := gateway.dataPath.Upload(gateway.ctx, bytes.NewReader(make([]byte, smallVideoBytes)), 0)
+			cluster.requireSuccess(err)
+			cluster.setInterceptor(nil)
+			time.Sleep(5 * time.Second)
+		}
+	})
 }

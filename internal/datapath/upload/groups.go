@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,12 +67,16 @@ func (sampler *groupSampler) drawConnectedGroup(ctx context.Context) (destinatio
 	return drawn, nil
 }
 
-// drawOtherGroup is a restartDrawer. It returns only targets that have just answered.
+// drawOtherGroup is a restartDrawer. It returns only targets that have just answered. Like drawGroup, it includes the nodes
+// that refused earlier uploads if it must, but not once this upload has met a full disk: a full cluster then refuses it in time.
 func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.Failures) destination {
 	avoided := peer.Failures{}
 	for startedAt := time.Now(); time.Since(startedAt) < reconnectionTimeout; {
 		maps.Copy(avoided, failures)
 		drawn := sampler.sampleGroup(fullNodeRetention, avoided)
+		if drawn.targets == 0 && !slices.Contains(slices.Collect(maps.Values(avoided)), wire.StatusDiskFull) {
+			drawn = sampler.sampleGroup(0, avoided)
+		}
 		if failures = drawn.pingTargets(ctx, drawn.targets); failures == nil {
 			return drawn
 		}
