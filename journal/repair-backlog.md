@@ -60,7 +60,7 @@ So sharing without waiting costs 1% to 4% of duplicate writes.
 
 ## Left as it is
 - The rate limit is charged where a record is produced, for all slots that it fills. Nodes that lack the same videos then each receive
-  the limit, but a node that many peers hand off to can receive more. An exact limit needs a check on the receiver.
+  the limit. A handoff is [also charged to its receiver](bugs/repair/receiver-exceeded-repair-rate.md).
 
 ## Later changes
 - The circuit breakers gave way to the transport's record of each peer. A breaker skipped a peer for a minute even if it was the only source, or the target of a handoff. A stalled peer is now asked last, and skipped only where the rest suffice.

@@ -2,8 +2,13 @@ package repair
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/time/rate"
+
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // burstsPerSecond makes a batch write at most a third of a second's bytes.
@@ -36,4 +41,32 @@ func (repairer *Repairer) waitForRate(ctx context.Context, costBytes int64) {
 // WaitForWriteBudget counts writtenBytes of another package's work toward BytesPerSecond.
 func (repairer *Repairer) WaitForWriteBudget(ctx context.Context, writtenBytes int64) {
 	repairer.waitForBudget(ctx, 0, writtenBytes)
+}
+
+// chargeBatch counts writtenBytes toward the limits of this node and of its slot's new holder, to which many nodes may hand off.
+func (handoff *handoff) chargeBatch(ctx context.Context, writtenBytes int64) {
+	var charges sync.WaitGroup
+	defer charges.Wait()
+	for _, holders := range handoff.view.Groups[handoff.group].Slots {
+		if holders.Previous != handoff.view.Self {
+			continue
+		}
+		charges.Go(func() {
+			for request := (wire.RepairBytes{SizeBytes: writtenBytes}); request.SizeBytes > 0; {
+				admitted, err := peer.Call(ctx, handoff.view, holders.Node, wire.ChargeRepair, &request, replicate.GetBulkOptions())
+				if err != nil || admitted.SizeBytes <= 0 {
+					return // The limit of this node still applies.
+				}
+				request.SizeBytes -= admitted.SizeBytes
+			}
+		})
+	}
+	handoff.waitForBudget(ctx, 0, writtenBytes)
+}
+
+// handleChargeRepair admits at most one burst, so that a large record does not outlast the call's timeout.
+func (repairer *Repairer) handleChargeRepair(ctx context.Context, _ peer.Origin, request *wire.RepairBytes) (*wire.RepairBytes, error) {
+	admittedBytes := min(request.SizeBytes, int64(repairer.limiter.Load().Burst()))
+	repairer.waitForRate(ctx, admittedBytes)
+	return &wire.RepairBytes{SizeBytes: admittedBytes}, nil
 }

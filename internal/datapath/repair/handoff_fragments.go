@@ -74,7 +74,7 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 	}
 	handoff.failedSlots |= failed &^ succeeded
 	areMoved = handoff.dropRecords(ctx, lease, movedKeys) && len(movedKeys) == len(keys)
-	handoff.waitForBudget(ctx, 0, writtenBytes) // After the drop, so that the wait does not use up the lease.
+	handoff.chargeBatch(ctx, writtenBytes) // After the drop, so that the wait does not use up the lease.
 	return areMoved
 }
 

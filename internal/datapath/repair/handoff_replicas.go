@@ -54,7 +54,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 			}
 		}
 		handoff.dropRecords(ctx, lease, keys)
-		handoff.waitForBudget(ctx, 0, movedBytes)
+		handoff.chargeBatch(ctx, movedBytes)
 		if !canDropReplica(view.Map, group, (targets|thirdCandidates)&^handoff.failedSlots, required) {
 			return
 		}
@@ -124,7 +124,7 @@ func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 			}
 		}
 		handoff.Local.ReleaseReplicas(lease, verified, view.Epoch) // The next round finds each replica that remains.
-		handoff.waitForBudget(ctx, 0, movedBytes)
+		handoff.chargeBatch(ctx, movedBytes)
 	}
 }
 

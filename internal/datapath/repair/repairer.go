@@ -104,6 +104,7 @@ func NewRepairer(options Options) *Repairer {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_unready_groups", Help: "Groups that this node does not serve until it has their tombstones."},
 		func() float64 { return float64(repairer.countGroupsExcept(options.Local.Groups.IsServing)) })
 	peer.Handle(options.Network, wire.ConfirmCopy, options.Local.HandleConfirmCopy)
+	peer.Handle(options.Network, wire.ChargeRepair, repairer.handleChargeRepair)
 	return repairer
 }
 

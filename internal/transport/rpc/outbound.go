@@ -1,8 +1,8 @@
 package rpc
 
 import (
-	"errors"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 

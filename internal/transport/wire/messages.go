@@ -25,7 +25,7 @@ import (
 //msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk FindUploadRequest FindUploadResponse
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
 //msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
-//msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
+//msgp:vartuple RepairBytes SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
 //msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
 //msgp:vartuple PullDeletionsRequest PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
 
@@ -418,6 +418,9 @@ type SummarizeResponse struct {
 	// CallerSequence is the highest disk sequence of the caller that the node has seen. Release 0.5.0 omits it.
 	CallerSequence uint64
 }
+
+// RepairBytes is a size that a handoff has written to the receiver. The response is the part that its rate limit has admitted.
+type RepairBytes struct{ SizeBytes int64 }
 
 // DigestBucketsRequest asks for the bucket digests of an inventory.
 type DigestBucketsRequest struct {

@@ -46,6 +46,8 @@ const (
 	ConfirmCopy      Method[Empty, Empty]                            = 44
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45
 
+	ChargeRepair Method[RepairBytes, RepairBytes] = 87 // Release 0.5.0 lacks it.
+
 	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83
 	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91
 

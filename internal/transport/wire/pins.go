@@ -36,10 +36,13 @@ type WritePinsRequest struct {
 // PullPinsRequest asks for the pin records of those buckets of a group in which the receiver differs from the sender.
 type PullPinsRequest struct {
 	Group      uint32
-	BucketSums []uint64 // The sender's Digest.Sum of each bucket.
+	BucketSums []uint64 // The sender's Digest.Sum of each bucket, without the records that the receiver has evicted.
+	// EvictedExpiry is the sender's pin.Table.GetEvictedExpiry. Release 0.5.0 omits it.
+	EvictedExpiry uint32
 }
 
 // PulledPins answers a PullPinsRequest.
 type PulledPins struct {
-	List []byte `msg:",limit=536870912"` // See pin.EncodeList.
+	List          []byte `msg:",limit=536870912"` // See pin.EncodeList.
+	EvictedExpiry uint32 // As in PullPinsRequest.
 }

@@ -214,13 +214,14 @@ func (z *PinStates) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PullPinsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.Group)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.BucketSums)))
 	for za0001 := range z.BucketSums {
 		o = msgp.AppendUint64(o, z.BucketSums[za0001])
 	}
+	o = msgp.AppendUint32(o, z.EvictedExpiry)
 	return
 }
 
@@ -266,6 +267,14 @@ func (z *PullPinsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EvictedExpiry, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -280,16 +289,17 @@ func (z *PullPinsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PullPinsRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.BucketSums) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.BucketSums) * (msgp.Uint64Size)) + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PulledPins) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.List)
+	o = msgp.AppendUint32(o, z.EvictedExpiry)
 	return
 }
 
@@ -326,6 +336,14 @@ func (z *PulledPins) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EvictedExpiry, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,7 +358,7 @@ func (z *PulledPins) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PulledPins) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.List)
+	s = 1 + msgp.BytesPrefixSize + len(z.List) + msgp.Uint32Size
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/pin"
@@ -48,15 +49,13 @@ func (store *Store) PullRecords(ctx context.Context, view peer.View, group uint3
 	source := pullSource{group, node}
 	store.mutex.Lock()
 	ownDigests := store.getBucketDigestsLocked(group)
-	pulledDigest := store.pulledDigests[source]
-	store.mutex.Unlock()
-	if digest == pulledDigest || digest == wire.SumDigests(ownDigests[:]) {
+	if digest == store.pulledDigests[source] || digest == wire.SumDigests(ownDigests[:]) {
+		store.mutex.Unlock()
 		return nil
 	}
-	request := &wire.PullPinsRequest{Group: group, BucketSums: make([]uint64, len(ownDigests))}
-	for bucket, ownDigest := range ownDigests {
-		request.BucketSums[bucket] = ownDigest.Sum
-	}
+	sums, _ := store.table.SumBuckets(group, store.evictedExpiries[node], time.Now())
+	request := &wire.PullPinsRequest{Group: group, BucketSums: sums[:], EvictedExpiry: store.table.GetEvictedExpiry()}
+	store.mutex.Unlock()
 	response, err := peer.Call(ctx, view, node, wire.PullPins, request, peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout})
 	if err == nil {
 		err = store.MergeEncodedList(response.List)
@@ -66,7 +65,7 @@ func (store *Store) PullRecords(ctx context.Context, view peer.View, group uint3
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.pulledDigests[source] = digest
+	store.pulledDigests[source], store.evictedExpiries[node] = digest, response.EvictedExpiry
 	return nil
 }
 
@@ -82,17 +81,12 @@ func (store *Store) handlePull(_ context.Context, _ peer.Origin, request *wire.P
 		return nil, fmt.Errorf("pull pins: bucketCount=%d expectedCount=%d", len(request.BucketSums), videoid.BucketCount)
 	}
 	store.mutex.Lock()
-	digests := store.table.GetDigests(request.Group)
-	list := pin.List{VersionFloor: store.table.GetVersionFloor()}
-	for record := range store.table.IterateRecords(request.Group) {
-		if digests[record.Key.Bucket].Sum != request.BucketSums[record.Key.Bucket] {
-			list.Records = append(list.Records, record)
-		}
-	}
+	list := store.table.ListDifferences(request.Group, pin.BucketSums(request.BucketSums), request.EvictedExpiry, time.Now())
+	evictedExpiry := store.table.GetEvictedExpiry()
 	store.mutex.Unlock()
 	// A former candidate may have removed the records of the digest that the caller has seen.
 	if view := store.Network.GetView(); !isCandidate(view, request.Group, view.Self) {
 		return nil, fmt.Errorf("pull pins: group=%d: %w", request.Group, wire.ErrStale)
 	}
-	return &wire.PulledPins{List: pin.EncodeList(list)}, nil
+	return &wire.PulledPins{List: pin.EncodeList(list), EvictedExpiry: evictedExpiry}, nil
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/heat"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -56,6 +57,8 @@ type Store struct {
 	revision    uint64 // Counts the changes that need a save.
 	// pulledDigests holds each peer's digest at the last pull. The table has merged all records of that digest.
 	pulledDigests map[pullSource]wire.Digest
+	// evictedExpiries holds each peer's pin.Table.GetEvictedExpiry at the last pull.
+	evictedExpiries map[clustermap.NodeIndex]uint32
 }
 
 // Open loads the records, and registers the store's handlers.
@@ -63,6 +66,7 @@ func Open(options Options) *Store {
 	store := &Store{
 		Options: options, region: options.Network.GetView().Region, saveTrigger: wait.NewTrigger(), writer: newLevelWriter(),
 		table: pin.NewTable(pin.MaxRecordCount), changedKeys: keySet{}, pulledDigests: map[pullSource]wire.Digest{},
+		evictedExpiries: map[clustermap.NodeIndex]uint32{},
 	}
 	store.loadRecords()
 	peer.Handle(options.Network, wire.ReadPins, store.handleRead)
