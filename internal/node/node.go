@@ -120,6 +120,7 @@ func (process *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	gate := admission.NewGate()
+	gate.WatchSaturation(process.scheduling.IsSaturated)
 	process.loops, err = eventloop.NewGroup(eventloop.Options{
 		MaxLoopCount: runtime.GOMAXPROCS(0), HasSockets: true, ObserveSample: gate.ObserveSample,
 		GetPollInterval: process.scheduling.GetPollInterval,

@@ -29,6 +29,7 @@ type Gate struct {
 // NewGate returns a Gate with no work in progress.
 func NewGate() *Gate {
 	gate := &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow()}
+	gate.isSaturated = func() bool { return false }
 	for _, class := range []Class{ClassHot, ClassStarted, ClassUpload} {
 		gate.pacers[class] = NewPacer(class, gate.getViewersDelay)
 	}

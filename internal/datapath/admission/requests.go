@@ -35,6 +35,7 @@ type coreGate struct {
 
 	backlog, recentBacklog, refusal expiringFlag // Of large views.
 	getSchedulingDelay              func() time.Duration
+	isSaturated                     func() bool
 	pacers                          [ClassCount]*Pacer
 	runningUploadCount              atomic.Int64
 

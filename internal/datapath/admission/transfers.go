@@ -19,6 +19,8 @@ const (
 	// These keep a paced transfer far from the timeouts of its client and of an upload's targets.
 	maxReadWaitTime   = 4 * time.Second
 	maxUploadWaitTime = time.Second
+	// maxUnsaturatedWaitTime still spreads a burst of responses, but lets none accumulate while cores are idle.
+	maxUnsaturatedWaitTime = 50 * time.Millisecond
 	// A backlog starts when minBacklogCount responses each wait backlogWaitTime for a slice. It ends backlogPeriod
 	// after the last such wait.
 	minBacklogCount = 16
@@ -38,6 +40,9 @@ func (gate *coreGate) StartPacing(getSchedulingDelay func() time.Duration) {
 	gate.getSchedulingDelay = getSchedulingDelay
 }
 
+// WatchSaturation must precede the use of the gate. Without it, no large view is refused.
+func (gate *coreGate) WatchSaturation(isSaturated func() bool) { gate.isSaturated = isSaturated }
+
 // getViewersDelay returns the scheduling delay, or 0 if it harms no hot reads.
 func (gate *coreGate) getViewersDelay() time.Duration {
 	if gate.getSchedulingDelay == nil || !gate.HasViewers() {
@@ -50,6 +55,10 @@ func (gate *coreGate) getViewersDelay() time.Duration {
 // from the cache, and otherwise ClassStarted.
 func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes int64) (grantedBytes int64) {
 	grantedBytes = min(remainingBytes, readSliceBytes)
+	if !gate.isSaturated() {
+		gate.paceBytes(ctx, class, grantedBytes, maxUnsaturatedWaitTime)
+		return grantedBytes
+	}
 	waitTime := gate.paceBytes(ctx, class, grantedBytes, maxReadWaitTime)
 	if waitTime >= backlogWaitTime &&
 		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
@@ -91,13 +100,13 @@ func (gate *coreGate) AdmitLargeView(class Class, sizeBytes int64) bool {
 // IsLimitingLargeViews reports whether AdmitLargeView may refuse a view.
 func (gate *coreGate) IsLimitingLargeViews() bool {
 	now := gate.readClock()
-	return gate.backlog.isActive(now) || gate.refusal.isActive(now)
+	return (gate.backlog.isActive(now) || gate.refusal.isActive(now)) && gate.isSaturated()
 }
 
 // AdmitUpload reports whether the cores have room for a new upload. sizeBytes is negative if it is unknown.
 func (gate *coreGate) AdmitUpload(sizeBytes int64) bool {
 	isLarge := sizeBytes < 0 || sizeBytes > videoid.ChunkBytes
-	if isLarge && gate.refusal.isActive(gate.readClock()) {
+	if isLarge && gate.refusal.isActive(gate.readClock()) && gate.isSaturated() {
 		gate.refusedCount[ClassUpload].Add(1)
 		return false
 	}

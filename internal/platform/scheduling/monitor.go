@@ -21,12 +21,17 @@ const sampleInterval = 500 * time.Millisecond
 // usage is what all threads of the process have done in some period.
 type usage struct {
 	running, waiting time.Duration // On a core, and in the kernel's run queue.
+	cores            coreTimes
 }
 
 // subtract never returns a negative time, although the counters of a thread vanish with it.
 func (current usage) subtract(previous usage) usage {
 	return usage{
 		running: max(current.running-previous.running, 0), waiting: max(current.waiting-previous.waiting, 0),
+		cores: coreTimes{
+			busySeconds: max(current.cores.busySeconds-previous.cores.busySeconds, 0),
+			idleSeconds: max(current.cores.idleSeconds-previous.cores.idleSeconds, 0),
+		},
 	}
 }
 
@@ -34,6 +39,7 @@ func (current usage) subtract(previous usage) usage {
 type Monitor struct {
 	probe        delayProbe
 	isSampling   atomic.Bool
+	isSaturated  atomic.Bool
 	pollInterval atomic.Int64
 	requestCount atomic.Int64 // Since the latest sample.
 }
@@ -48,6 +54,10 @@ func (monitor *Monitor) GetDelay() time.Duration {
 	// A loop may keep the only processor between its polls, and a probe then waits for two of them.
 	return max(delay-2*monitor.GetPollInterval(), delay/4)
 }
+
+// IsSaturated reports whether the latest sample has found no CPU time that the process could still have used. Bursts of
+// other processes cause a delay long before that.
+func (monitor *Monitor) IsSaturated() bool { return monitor.isSaturated.Load() }
 
 // GetPollInterval implements eventloop.Options.GetPollInterval.
 func (monitor *Monitor) GetPollInterval() time.Duration {
@@ -75,6 +85,7 @@ func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy)
 	defer monitor.pollInterval.Store(0)
 	monitor.isSampling.Store(true)
 	defer monitor.isSampling.Store(false)
+	defer monitor.isSaturated.Store(false)
 	previous, err := readUsage()
 	monitor.requestCount.Store(0)
 	for err == nil {
@@ -86,6 +97,7 @@ func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy)
 		current, err = readUsage()
 		growth, requestCount := current.subtract(previous), monitor.requestCount.Swap(0)
 		monitor.pollInterval.Store(int64(policy.computeInterval(growth, requestCount, time.Since(startedAt))))
+		monitor.isSaturated.Store(isSaturated(growth, time.Since(startedAt)))
 		previous = current
 	}
 	policy.endLoad()
@@ -105,5 +117,6 @@ func readUsage() (total usage, err error) {
 		total.running += time.Duration(statistics.RunningNanoseconds)
 		total.waiting += time.Duration(statistics.WaitingNanoseconds)
 	}
-	return total, nil
+	total.cores, err = readCoreTimes()
+	return total, err
 }
