@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -112,6 +113,7 @@ func (machine *Machine) planGather() {
 	plan.requiredCount = machine.getRequiredFragmentCount()
 	plan.failedHealth = health.Down
 	plan.readsCapacityDisks = true
+	plan.usesBulkConnections = machine.getDiskOptions(true).Class == rpc.ClassBulk
 	machine.shards.resetShards(*chunkRange, plan.requiredCount, len(machine.slots), machine.generation)
 	seed := chunkRange.ID.GetHash()
 	isBatched := !machine.isBackground() && IsBatched(machine.clusterMap, machine.region, chunkRange.ID)

@@ -348,6 +348,10 @@ func (fake *fakeDriver) GetSilenceDuration(node clustermap.NodeIndex) time.Durat
 	return time.Hour
 }
 
+func (fake *fakeDriver) GetBulkSilenceDuration(node clustermap.NodeIndex) time.Duration {
+	return fake.GetSilenceDuration(node)
+}
+
 func (fake *fakeDriver) TrySpendRetry() bool {
 	if fake.hasBudget {
 		fake.tokenCount++

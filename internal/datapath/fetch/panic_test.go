@@ -57,11 +57,12 @@ func dispatchToJob[Request, Response any](loop *eventloop.Loop, served *peer.Ser
 	served.RunHandler(loop, eventloop.JobLong)
 }
 
-func (cluster *loopbackCluster) GetMap() *clustermap.Map   { return cluster.clusterMap }
-func (cluster *loopbackCluster) GetPeer(string) rpc.Peer   { return cluster }
-func (*loopbackCluster) GetHealth() health.State           { return health.Responsive }
-func (*loopbackCluster) GetRoundTrip() time.Duration       { return remoteRoundTrip }
-func (*loopbackCluster) GetSilenceDuration() time.Duration { return 0 }
+func (cluster *loopbackCluster) GetMap() *clustermap.Map       { return cluster.clusterMap }
+func (cluster *loopbackCluster) GetPeer(string) rpc.Peer       { return cluster }
+func (*loopbackCluster) GetHealth() health.State               { return health.Responsive }
+func (*loopbackCluster) GetRoundTrip() time.Duration           { return remoteRoundTrip }
+func (*loopbackCluster) GetSilenceDuration() time.Duration     { return 0 }
+func (*loopbackCluster) GetBulkSilenceDuration() time.Duration { return 0 }
 
 func (*loopbackCluster) CatchUp(context.Context, string, clustermap.Epoch) error { return nil }
 

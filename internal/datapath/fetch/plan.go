@@ -15,6 +15,7 @@ type planEnvironment interface {
 	GetHealth(node clustermap.NodeIndex) health.State
 	IsSlow(node clustermap.NodeIndex) bool
 	GetSilenceDuration(node clustermap.NodeIndex) time.Duration
+	GetBulkSilenceDuration(node clustermap.NodeIndex) time.Duration
 	GetDiskBacklog(node clustermap.NodeIndex) time.Duration
 	TrySpendRetry() bool
 }
@@ -93,7 +94,9 @@ type plan struct {
 	// hedgeAt is the time before which no source is asked while another is waited for.
 	hedgeAt            time.Duration
 	readsCapacityDisks bool
-	received           clustermap.SlotSet
+	// usesBulkConnections says that the requests to other regions have rpc.ClassBulk.
+	usesBulkConnections bool
+	received            clustermap.SlotSet
 }
 
 // expectedParts is what the requests of a plan are expected to deliver, at one moment.
@@ -158,11 +161,19 @@ func (plan *plan) getLimit(asked *source) time.Duration {
 	return plan.latencies[asked.region].limit
 }
 
+// getConnectionSilence ignores the answers on a remote node's interactive connection if asked has used the other one.
+func (plan *plan) getConnectionSilence(asked *source, environment planEnvironment) time.Duration {
+	if plan.usesBulkConnections {
+		return environment.GetBulkSilenceDuration(asked.node)
+	}
+	return environment.GetSilenceDuration(asked.node)
+}
+
 func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now time.Duration, environment planEnvironment) {
 	latency := &plan.latencies[asked.region]
 	elapsed := now - asked.sentAt
 	limit := plan.getLimit(asked)
-	if latency.silenceLimit > 0 && environment.GetSilenceDuration(asked.node) > elapsed-latency.minimum/2 {
+	if latency.silenceLimit > 0 && plan.getConnectionSilence(asked, environment) > elapsed-latency.minimum/2 {
 		limit = min(limit, latency.silenceLimit)
 	}
 	if asked.limit == 0 && environment.IsSlow(asked.node) {

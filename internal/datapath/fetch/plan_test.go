@@ -25,6 +25,10 @@ func (peers fakePeers) IsSlow(node clustermap.NodeIndex) bool {
 	return slices.Contains(peers.slow, int(node))
 }
 
+func (peers fakePeers) GetBulkSilenceDuration(node clustermap.NodeIndex) time.Duration {
+	return peers.GetSilenceDuration(node)
+}
+
 func (peers fakePeers) GetSilenceDuration(node clustermap.NodeIndex) time.Duration {
 	if slices.Contains(peers.silent, int(node)) {
 		return time.Hour

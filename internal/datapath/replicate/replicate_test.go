@@ -94,6 +94,8 @@ func (testPeer) GetRoundTrip() time.Duration        { return 0 }
 func (testPeer) GetSendIdleDuration() time.Duration { return 0 }
 
 func (testPeer) GetSilenceDuration() time.Duration { return 0 }
+
+func (testPeer) GetBulkSilenceDuration() time.Duration { return 0 }
 func (testPeer) IsConnected() bool                 { return true }
 
 func (delay testPeer) Send(_ rpc.Request, done func(rpc.Response)) (cancel func()) {

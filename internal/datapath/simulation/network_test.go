@@ -219,6 +219,15 @@ func (state *peerState) GetSilenceDuration() time.Duration {
 	return min(time.Since(interactive.progressAt), time.Since(bulk.progressAt))
 }
 
+func (state *peerState) GetBulkSilenceDuration() time.Duration {
+	state.process.cluster.mutex.Lock()
+	defer state.process.cluster.mutex.Unlock()
+	if bulk := &state.connections[rpc.ClassBulk]; bulk.transferCount == 0 {
+		return time.Since(bulk.progressAt)
+	}
+	return 0
+}
+
 func (state *peerState) GetSendIdleDuration() time.Duration {
 	state.process.cluster.mutex.Lock()
 	defer state.process.cluster.mutex.Unlock()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -123,10 +122,11 @@ func TestSilentHolderCostsALargeRangeOneRoundTrip(t *testing.T) {
 	}
 }
 
-// A holder that answers another call, but not the read, is hedged later.
 func TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkLargeRangeWithSilentHolder(t, true))
+	if err := checkLargeRangeWithSilentHolder(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // startPings makes every node ping each of targets every 10 ms, for the next second.

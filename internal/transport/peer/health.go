@@ -44,6 +44,11 @@ func (view View) GetSilenceDuration(node clustermap.NodeIndex) time.Duration {
 	return view.getPeer(node).GetSilenceDuration()
 }
 
+// GetBulkSilenceDuration is GetSilenceDuration for the answers to calls of rpc.ClassBulk.
+func (view View) GetBulkSilenceDuration(node clustermap.NodeIndex) time.Duration {
+	return view.getPeer(node).GetBulkSilenceDuration()
+}
+
 // GetSendIdleDuration returns the time since another node last reported that a large request of this one is arriving.
 func (view View) GetSendIdleDuration(node clustermap.NodeIndex) time.Duration {
 	return view.getPeer(node).GetSendIdleDuration()

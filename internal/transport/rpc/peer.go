@@ -87,6 +87,16 @@ func (peer *peer) GetSilenceDuration() time.Duration {
 	return peer.transport.readClock() - peer.lastReceivedAt
 }
 
+// GetBulkSilenceDuration implements Peer.
+func (peer *peer) GetBulkSilenceDuration() time.Duration {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	if bulk := peer.connections[ClassBulk]; bulk != nil && bulk.session != nil {
+		return peer.transport.readClock() - bulk.lastReceivedAt
+	}
+	return peer.transport.readClock() - peer.lastReceivedAt
+}
+
 // GetSendIdleDuration implements Peer.
 func (peer *peer) GetSendIdleDuration() time.Duration {
 	return peer.transport.readClock() - instant(peer.sendProgressAt.Load())

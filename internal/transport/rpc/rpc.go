@@ -172,6 +172,8 @@ type Peer interface {
 	GetRoundTrip() time.Duration
 	// GetSilenceDuration returns the time since any bytes of an answer last arrived from the peer.
 	GetSilenceDuration() time.Duration
+	// GetBulkSilenceDuration is GetSilenceDuration for the connection that carries the calls of ClassBulk.
+	GetBulkSilenceDuration() time.Duration
 	// GetSendIdleDuration returns the time since the peer last reported that a large request is arriving.
 	GetSendIdleDuration() time.Duration
 	// IsConnected reports whether the peer has answered on a connection that is still open.
