@@ -63,6 +63,7 @@ func TestExcessLargeViewsAreRefusedAndAdmittedOnesFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := admission.NewGate()
 		gate.StartPacing(func() time.Duration { return time.Second })
+		gate.WatchSaturation(func() bool { return true })
 		videos, sendRequest := startPipeServer(t, gate)
 		path, content := videos.addVideo(1 << 20)
 		var views sync.WaitGroup

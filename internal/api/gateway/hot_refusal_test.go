@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // addHotVideo adds an uncached video of which another node has a replica.
@@ -23,16 +20,6 @@ func (fixture *fixture) addHotVideo(sizeBytes int) (path string) {
 	fixture.backend.setVideo(id, content)
 	fixture.backend.hotIDs.Store(id, true)
 	return videoPathPrefix + id.String()
-}
-
-// checkHotRead returns a violation for a refusal with expectedDetail, and fails the test for any other error.
-func checkHotRead(t *testing.T, actual reply, expectedDetail string) (violation error) {
-	t.Helper()
-	if actual.StatusCode == http.StatusOK {
-		return nil
-	}
-	expectProblem(t, actual, http.StatusServiceUnavailable, expectedDetail)
-	return fmt.Errorf("a hot read got status=%d body=%s", actual.StatusCode, actual.body)
 }
 
 // Other processes cause a scheduling delay that no refusal lowers. On the clock of synctest, the views use no core time.
@@ -44,22 +31,17 @@ func TestHotViewsAreAdmittedBelowSaturation(t *testing.T) {
 		videos, sendRequest := startPipeServer(t, gate)
 		path, _ := videos.addVideo(2 << 20)
 		var views sync.WaitGroup
-		var refusedCount atomic.Int64
 		for range viewCount {
 			time.Sleep(time.Second / 64)
 			gate.ObserveSample(eventloop.Sample{})
 			views.Go(func() {
-				if checkHotRead(t, sendRequest(http.MethodGet, path), "wait too long for a core") != nil {
-					refusedCount.Add(1)
+				startedAt := time.Now()
+				if actual := sendRequest(http.MethodGet, path); actual.StatusCode != http.StatusOK || time.Since(startedAt) > 100*time.Millisecond {
+					t.Errorf("status=%d duration=%v", actual.StatusCode, time.Since(startedAt))
 				}
 			})
 		}
 		views.Wait()
-		var violation error
-		if refusedCount.Load() > 0 {
-			violation = fmt.Errorf("refusedCount=%d of viewCount=%d", refusedCount.Load(), viewCount)
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

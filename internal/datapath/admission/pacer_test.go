@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,6 +70,7 @@ func TestRateFindsAnyCapacity(t *testing.T) {
 func startViewers(t *testing.T, hitsPerSecond int, schedulingDelay time.Duration) *Gate {
 	gate := NewGate()
 	gate.StartPacing(func() time.Duration { return schedulingDelay })
+	gate.WatchSaturation(func() bool { return true })
 	var viewers sync.WaitGroup
 	t.Cleanup(viewers.Wait)
 	viewers.Go(func() {
@@ -180,4 +182,32 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The scheduling delay stays, as beside other programs, and a client retries without a delay.
+func TestLimitOfLargeViewsEndsWithTheSaturation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := startViewers(t, 100, time.Second)
+		var isSaturated atomic.Bool
+		isSaturated.Store(true)
+		gate.WatchSaturation(isSaturated.Load)
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		for range 100 {
+			transfers.Go(func() { gate.PaceRead(t.Context(), ClassStarted, 8<<20) })
+		}
+		time.Sleep(2 * backlogWaitTime)
+		gate.AdmitLargeView(ClassStarted, 8<<20)
+		if gate.AdmitLargeView(ClassStarted, 8<<20) || gate.AdmitUpload(8<<20) {
+			t.Fatal("the saturated node refuses nothing")
+		}
+		isSaturated.Store(false)
+		startedAt := time.Now()
+		gate.PaceRead(t.Context(), ClassStarted, 8<<20)
+		waitTime := time.Since(startedAt)
+		isViewAdmitted, isUploadAdmitted := gate.AdmitLargeView(ClassStarted, 8<<20), gate.AdmitUpload(8<<20)
+		if waitTime > maxUnsaturatedWaitTime || !isViewAdmitted || !isUploadAdmitted {
+			t.Errorf("waitTime=%v isViewAdmitted=%t isUploadAdmitted=%t", waitTime, isViewAdmitted, isUploadAdmitted)
+		}
+	})
 }

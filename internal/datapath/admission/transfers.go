@@ -12,6 +12,7 @@ import (
 // A few large videos a second fill a core without any backlog on the loops. So all of a transfer but its first chunk
 // waits for the Pacer of its class, which keeps the run queues short for first chunks. Clients that wait for each
 // response are only slowed by that. Independent viewers accumulate in the Pacer, until new views are refused.
+// Bursts of other processes lengthen the run queues too, so both need cores that are saturated.
 
 const (
 	// readSliceBytes share one wait, whose wake-ups cost as much as sending several chunks.

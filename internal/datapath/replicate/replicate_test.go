@@ -96,7 +96,7 @@ func (testPeer) GetSendIdleDuration() time.Duration { return 0 }
 func (testPeer) GetSilenceDuration() time.Duration { return 0 }
 
 func (testPeer) GetBulkSilenceDuration() time.Duration { return 0 }
-func (testPeer) IsConnected() bool                 { return true }
+func (testPeer) IsConnected() bool                     { return true }
 
 func (delay testPeer) Send(_ rpc.Request, done func(rpc.Response)) (cancel func()) {
 	body, err := (&wire.StatusList{Statuses: []wire.Status{wire.StatusOK}}).MarshalMsg(nil)

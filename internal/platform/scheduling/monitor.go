@@ -1,5 +1,6 @@
 // Package scheduling measures how long this process waits for a core. That delay paces large transfers and
-// background work. The use of the cores decides how often the event loops poll (policy.go).
+// background work. The use of the cores decides how often the event loops poll (policy.go), and whether
+// large views may be refused (saturation.go).
 package scheduling
 
 import (
