@@ -1,11 +1,13 @@
 package placement_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -52,4 +54,16 @@ func TestMoveLeavesReceiverThatHasBecomeFull(t *testing.T) {
 	if fullCount, _ := planWithFullNode(t, plan.Map, placement.Change{}); fullCount > 0 {
 		t.Errorf("fullCount=%d slots are still moving to the full node", fullCount)
 	}
+}
+
+// Other files take whatever the receiver frees, and the slot cannot return to its source, which is down.
+func TestRepairLeavesReceiverWhoseDiskStaysFull(t *testing.T) {
+	current := placementtest.CreateMap(t, 3, 6)
+	plan, err := placement.PlanChange(current, placement.Change{MarkDown: []string{current.Nodes[0].Name}})
+	testsupport.RequireSuccess(t, err)
+	var violation error
+	if fullCount, _ := planWithFullNode(t, plan.Map, placement.Change{}); fullCount > 0 {
+		violation = fmt.Errorf("fullCount=%d slots are still moving to the full node", fullCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
