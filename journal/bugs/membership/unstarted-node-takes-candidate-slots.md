@@ -1,0 +1,13 @@
+# With a region down, writes fail until an added node runs (open)
+
+**Found by** an independent test of client histories. With one link cut, 9 of 2,401 deletes and 4 of 2,405 uploads failed during six additions. With a region down and unstarted nodes in every region, up to all of them did. Release 0.5.0 fails too.
+
+**Cause.** `cluster add` moves candidate slots to a node that has never run. A write counts only current holders, and needs all six outside a missing region.
+
+**Tried and reverted.** Every added node [registered](../../synced-without-a-quorum.md), and its region and cell were rebalanced only afterwards. On processes, none of 3,365 uploads and as many deletes failed.
+But the plan that adds new groups is the only one that can tell them from those with data. When the rebalancing may take either, [a small growth leaves the old nodes full](growth-left-new-nodes-empty.md) again:
+from 10 to 18 nodes per region, one kept 87 slots with data instead of 60. `cluster add` also no longer showed how much would move, and the status had no moves for a moment after the node's start.
+
+**Left to try.** Give the planner the size of each group. Or let a previous holder acknowledge for an unregistered receiver, and make the registration a new version of the group.
+
+**Test.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts`, an expected failure.
