@@ -15,8 +15,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/heat"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/heat"
 	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
