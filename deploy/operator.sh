@@ -73,10 +73,11 @@ wait_until_safe() {
 	done
 }
 
-# wait_for_controllers returns once the controllers have a quorum, and none reports a problem.
+# wait_for_controllers [NAME] returns once the controllers have a quorum, and NAME, or by default each, reports no problem.
 wait_for_controllers() {
 	# Without "input", jq -e succeeds on the empty output of a failed command.
-	until coralreel cluster show --json | jq -en 'input | .has_quorum and all(.controllers[]; .problem == null)'; do
+	until coralreel cluster show --json | jq -en --arg name "${1-}" \
+		'input | .has_quorum and ([.controllers[] | select($name == "" or .name == $name)] | length > 0 and all(.problem == null))'; do
 		sleep 2
 	done
 }
@@ -86,7 +87,7 @@ restart_process() {
 	if [ "$1" = node ]; then
 		wait_until_safe "$2"
 	else
-		wait_for_controllers
+		wait_for_controllers ""
 	fi && ssh "root@$2" "${3:+dpkg -i $3 && }systemctl restart coralreel-$1"
 }
 

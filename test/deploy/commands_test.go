@@ -24,7 +24,7 @@ echo "$call" >>calls.log
 case "$call" in
 ssh*) shift; exec sh -c "$*" ;;
 "gpg --symmetric"* | "tar -xz"* | cmp*) while read -r line; do :; done ;;
-"coralreel cluster show --json") echo '{"has_quorum": true, "controllers": [{"name": "a-controller"}]}' ;;
+"coralreel cluster show --json") echo '{"has_quorum": true, "controllers": [{"name": "a-controller"}, {"name": "a"}]}' ;;
 "coralreel status --stop-sets --json") echo '{"stop_sets": [{"nodes": ["b"]}, {"nodes": ["a", "ip-10-0-0-1", "absent"]}]}' ;;
 journalctl*) echo 'reloaded certificates and tokens' ;;
 *) echo output ;;
@@ -108,6 +108,16 @@ func TestAdminTokenIsTheFirstLineThatANodeAccepts(t *testing.T) {
 		testcluster.Require(t, os.WriteFile(filepath.Join(directory, "deployment/authority/admin.tokens"), []byte(text), 0o600))
 		if _, output, err := runCommandBlock(directory, script, ""); string(output) != expected || (err == nil) != (expected != "") {
 			t.Errorf("text=%q output=%q expected=%q err=%v", text, output, expected, err)
+		}
+	}
+}
+
+func TestWaitForOneControllerIgnoresAnotherLostOne(t *testing.T) {
+	const stub = `coralreel() { echo '{"has_quorum": true, "controllers": [{"name": "moved"}, {"name": "lost", "problem": "unreachable"}]}'; }; `
+	directory, definitions := createOperatorDirectory(t), readSourceFile(t, "deploy/operator.sh")
+	for name, expectsReturn := range map[string]bool{"moved": true, "lost": false, "unknown": false, "": false} {
+		if _, output, err := runCommandBlock(directory, definitions+stub+"wait_for_controllers "+name, ""); (err == nil) != expectsReturn {
+			t.Errorf("name=%q err=%v output=%s", name, err, output)
 		}
 	}
 }

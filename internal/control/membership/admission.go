@@ -21,7 +21,7 @@ type admissionResult int
 const (
 	admissionUnknown admissionResult = iota
 	admissionGranted
-	admissionRefused // by a majority of the sample, and no peer has admitted it
+	admissionRefused // see fetchAdmission
 )
 
 // fetchAdmission calls a sample of the peers with a method that they serve only to the process at the node's address.
@@ -42,8 +42,11 @@ func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *
 		})
 	}
 	calls.Wait()
-	var admissionCount, refusalCount int
+	var admissionCount, refusalCount, supersededCount int
 	for _, response := range responses {
+		if errors.Is(response.Err, rpc.ErrSuperseded) {
+			supersededCount++
+		}
 		if errors.Is(response.Err, rpc.ErrRefused) {
 			refusalCount++
 		} else if response.Err == nil && clustermap.Epoch(response.Epoch) >= current.Epoch { // An older map may have a former address.
@@ -55,6 +58,9 @@ func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *
 	case admissionCount > refusalCount && (refusalCount == 0 || current.FormatVersion >= clustermap.FormatVersion3):
 		return admissionGranted
 	case admissionCount == 0 && 2*refusalCount > len(peers):
+		return admissionRefused
+	// The former processes of one machine admit each other, so peers that have found a replacement outweigh admissions.
+	case supersededCount > admissionCount && 3*supersededCount > len(peers):
 		return admissionRefused
 	}
 	return admissionUnknown

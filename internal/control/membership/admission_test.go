@@ -23,20 +23,23 @@ type fenceStep struct {
 	dialErr  error // error of CheckOwnAddress
 	// The peers whose names match these prefixes answer, and refusing takes precedence. "*" matches every node. The others are down.
 	refusing, admitting string
-	hasOldMap           bool // of the admitting peers
-	expectsFence        bool // at the end of duration; otherwise no fence may begin during it
+	hasOldMap           bool   // of the admitting peers
+	superseding         string // matches peers that have found a replacement, unless they match admitting
+	expectsFence        bool   // at the end of duration; otherwise no fence may begin during it
 }
 
 type fakeFenceTransport struct {
 	functionCaller
-	step atomic.Pointer[fenceStep]
+	step        atomic.Pointer[fenceStep]
+	expiryCount atomic.Int32
 }
 
 func (transport *fakeFenceTransport) CheckOwnAddress(context.Context) (bool, error) {
 	step := transport.step.Load()
 	return step.isOwn, step.dialErr
 }
-func (*fakeFenceTransport) SetFenced(bool) {}
+func (*fakeFenceTransport) SetFenced(bool)                      {}
+func (transport *fakeFenceTransport) ExpireInboundConnections() { transport.expiryCount.Add(1) }
 
 func matchPeer(pattern, peer string) bool {
 	return pattern == "*" && !strings.Contains(peer, "controller") || pattern != "" && strings.HasPrefix(peer, pattern)
@@ -67,9 +70,13 @@ func TestFenceFollowsThePeersAnswers(t *testing.T) {
 			{duration: longPeriod, isOwn: true, expectsFence: true},
 			{duration: shortPeriod, isOwn: true, admitting: "*"},
 		}},
-		"one admitting peer":      {steps: []fenceStep{{duration: longPeriod, isOwn: true, refusing: "west", admitting: "east-1"}}},
-		"refusals of a minority":  {steps: []fenceStep{{duration: longPeriod, isOwn: true, refusing: "west"}}},
-		"isolation after refusal": {steps: []fenceStep{{duration: shortPeriod, isOwn: true, refusing: "*"}, {duration: longPeriod, isOwn: true}}},
+		"former processes of one machine": {steps: []fenceStep{
+			{duration: longPeriod, isOwn: true, superseding: "*", admitting: "east-1", expectsFence: true},
+		}},
+		"outdated DNS in one region": {steps: []fenceStep{{duration: longPeriod, isOwn: true, superseding: "west", admitting: "east"}}},
+		"one admitting peer":         {steps: []fenceStep{{duration: longPeriod, isOwn: true, refusing: "west", admitting: "east-1"}}},
+		"refusals of a minority":     {steps: []fenceStep{{duration: longPeriod, isOwn: true, refusing: "west"}}},
+		"isolation after refusal":    {steps: []fenceStep{{duration: shortPeriod, isOwn: true, refusing: "*"}, {duration: longPeriod, isOwn: true}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bootstrap := membershiptest.CreateMap(t, 5)
@@ -96,6 +103,9 @@ func runFenceSteps(t *testing.T, agent *Agent, steps []fenceStep) {
 			return rpc.Response{Epoch: uint64(current.Epoch - 1)}
 		case matchPeer(step.admitting, request.Peer):
 			return rpc.Response{Epoch: uint64(current.Epoch)}
+		case matchPeer(step.superseding, request.Peer):
+			agent.HandleRefusal(request.Peer)
+			return rpc.Response{Err: rpc.ErrSuperseded}
 		}
 		return rpc.Response{Err: rpc.ErrPeerDown}
 	}
@@ -107,6 +117,9 @@ func runFenceSteps(t *testing.T, agent *Agent, steps []fenceStep) {
 		cancel()
 		if err := <-failures; err != nil {
 			t.Error(err)
+		}
+		if agent.CheckFence() != nil && !agent.fence.isSuperseded && steps[len(steps)-1].refusing != "" && transport.expiryCount.Load() == 0 {
+			t.Error("the fenced process keeps its inbound connections")
 		}
 	}()
 	peers := orderControllers(current, agent.index)

@@ -32,6 +32,7 @@ type FenceTransport interface {
 	rpc.Caller
 	CheckOwnAddress(ctx context.Context) (isOwn bool, err error)
 	SetFenced(isFenced bool)
+	ExpireInboundConnections()
 }
 
 // fenceState belongs to UpdateFence, except for its atomic fields and its trigger.
@@ -147,6 +148,9 @@ func (a *Agent) UpdateFence(ctx context.Context, transport FenceTransport) (isOw
 	case refuser != nil && isNetworkError && networkErr.Timeout() && fence.recordTimeout(time.Now()) && !isRefusalLasting:
 	case refuser != nil || isRefusalLasting:
 		a.setFence("its peers do not find it there: stop it if the node has moved or was replaced, and otherwise check the network")
+	}
+	if a.CheckFence() != nil {
+		transport.ExpireInboundConnections()
 	}
 	return isOwn
 }

@@ -32,6 +32,11 @@ type inboundExpiry struct {
 	seriesStartedAt, refusedAt, nextExpiryAt instant
 }
 
+// ExpireInboundConnections has the effect of an ErrSuperseded. Repeat it while this process may be a former one.
+func (transport *Transport) ExpireInboundConnections() {
+	transport.expiry.recordSupersession(transport.readClock())
+}
+
 func (expiry *inboundExpiry) recordMonitorRun(now instant) {
 	expiry.detectPause(now)
 	expiry.monitoredAt.Store(int64(now))

@@ -24,12 +24,14 @@ const (
 	verificationInterval = 200 * time.Millisecond
 	// maxRepeatedWait bounds the wait of a request on a connection whose verification has failed before.
 	maxRepeatedWait = 500 * time.Millisecond
+	// maxFoundIncarnationCount bounds location.foundIncarnations.
+	maxFoundIncarnationCount = 16
 )
 
 var (
 	// ErrRefused reports that the peer does not find the calling process at its address. It is recognized by its text.
 	ErrRefused = errors.New("the peer refuses this process, because it does not find it at its address in the cluster map")
-	// ErrSuperseded is the ErrRefused of a peer whose dial has found another process there, which no overload can cause.
+	// ErrSuperseded is the ErrRefused of a peer whose dial has found another process there since the caller, which no overload can cause.
 	ErrSuperseded = fmt.Errorf("%w: another process answers there", ErrRefused)
 	// ErrFenced reports that SetFenced is in effect on either side of a call.
 	ErrFenced = errors.New("the process is fenced, because another one runs at its address in the cluster map")
@@ -51,12 +53,25 @@ func parseRefusal(text string) error {
 type location struct {
 	address  string
 	dialedAt instant // start of the dial that found peer.locatedIncarnation at address
+	// foundIncarnations are the processes that the dials have found, the latest last.
+	foundIncarnations []uint64
 
 	isRefreshing bool
 	isVerifying  bool
 	failedAt     instant       // start of the latest verification that did not find its caller
 	refusal      error         // of that verification: ErrRefused or ErrSuperseded
 	changes      chan struct{} // closed at the next change; nil while nobody waits
+}
+
+func (location *location) recordIncarnation(incarnation uint64) {
+	earlier := slices.DeleteFunc(location.foundIncarnations, func(found uint64) bool { return found == incarnation })
+	location.foundIncarnations = append(earlier[max(len(earlier)+1-maxFoundIncarnationCount, 0):], incarnation)
+}
+
+// hasSuccessor reports whether a dial has found another process after incarnation. That one may have stopped since.
+func (location *location) hasSuccessor(incarnation uint64) bool {
+	index := slices.Index(location.foundIncarnations, incarnation)
+	return index >= 0 && index < len(location.foundIncarnations)-1
 }
 
 func (location *location) watchChanges() <-chan struct{} {
@@ -154,6 +169,7 @@ func (peer *peer) recordLocationLocked(established *session, incarnation uint64)
 	if established.dialedAt >= peer.location.dialedAt && !peer.hasMoved(established) {
 		peer.location.address, peer.location.dialedAt = established.dialedAddress, established.dialedAt
 		peer.locatedIncarnation.Store(incarnation)
+		peer.location.recordIncarnation(incarnation)
 		peer.location.notifyChange()
 	}
 	located := peer.locatedIncarnation.Load()
@@ -256,7 +272,7 @@ func (peer *peer) verifyCaller(expectedIncarnation uint64) {
 	}
 	if peer.locatedIncarnation.Load() != expectedIncarnation && needsDial {
 		peer.location.failedAt, peer.location.refusal = startedAt, ErrRefused
-		if incarnation != 0 && incarnation != expectedIncarnation {
+		if incarnation != 0 && incarnation != expectedIncarnation || peer.location.hasSuccessor(expectedIncarnation) {
 			peer.location.refusal = ErrSuperseded
 		}
 	}

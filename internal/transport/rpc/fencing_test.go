@@ -72,7 +72,8 @@ func TestCallerThatWasReplacedUnderItsAddressIsRefused(t *testing.T) {
 	}
 
 	testsupport.RequireSuccess(t, replacement.Close())
-	expectCalls(t, former, ErrRefused)
+	time.Sleep(2 * maxRepeatedWait) // The next refusal comes from a new verification.
+	expectCalls(t, former, ErrSuperseded)
 }
 
 func TestSilentCallerIsVerifiedAgain(t *testing.T) {

@@ -107,7 +107,7 @@ func (target *outbound) handleMessage(loop *eventloop.Loop, incoming message) er
 		} else if refusal := parseRefusal(err.Error()); refusal != nil {
 			err = refusal
 			if errors.Is(refusal, ErrSuperseded) {
-				target.transport.expiry.recordSupersession(target.transport.readClock())
+				target.transport.ExpireInboundConnections()
 			}
 			target.transport.options.OnRefusal(target.peer.name)
 		} else if err.Error() == ErrFenced.Error() {
