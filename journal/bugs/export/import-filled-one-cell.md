@@ -10,4 +10,14 @@
 
 **Still open** for a destination that got its cells by growth or from an earlier release, because a group stays in its cell. Import into a cluster that `init` has created at its final size.
 
+**Tried and undone: moving groups between cells.** A prototype let a holder be outside its group's cell at format version 3, interleaved the groups again on request, and evacuated their slots by ordinary moves.
+On 48 real nodes in cells of 4 and 12 per region, the moves ended in 22 s, and all 400 videos read back. It was not kept, for three reasons:
+
+- An ID does not tell an imported video from the destination's own, so a group moves with all its videos: 2,493 of 3,300 stored records changed their cell.
+  Growth promises to move no data, and the import of one video must not start such a move. It needs a command of its own.
+- The stop sets still paired machines of both cells while groups had holders in both.
+- A node that starts with an old map asks only its own cell, and the check of a removal selects groups by cell too. Neither was tested with a group in two cells.
+
+Adding nodes to the full cell with `cluster add --cell` gives the import more space.
+
 **Tests.** `TestImportFromSmallerClusterUsesEveryCell`. `TestImportIntoGrownClusterUsesEveryCell` is the expected failure.

@@ -45,6 +45,6 @@ Two were `AT RISK` with 1 and 6 videos, which were not checked against their pla
 If two holders of a group differ, and their records cannot be compared in time or within a node's limits, its videos may or may not be at risk, and the group is unassessed.
 No sound verdict exists without the records, and a longer timeout would exceed that of the dashboard.
 Two holders that each lack 200 of 400 videos put between 0 and 200 at risk, and their digests do not tell how many.
-Listing every holder's fragments in one round would decide that small case with calls of 9 s. It was not built: it is a second comparison, a listing omits the fragments' indexes,
-it sends more data in an overload, and it leaves both limits on the number of videos. Some limit must exist while a status has a deadline, and `UNKNOWN` is the safe answer beyond it.
+A shortcut was built and undone: a group of up to 1,000 videos was listed in one round and inspected in the next. In the simulation it decided that case with calls of 9 s, and the same case with 1,200 videos stayed unassessed.
+A full-size group has 300,000. The shortcut also sends more data in an overload, and leaves both limits on the number of videos. Some limit must exist while a status has a deadline, and `UNKNOWN` is the safe answer beyond it.
 `TestStatusAssessesGroupWhoseComparisonTimesOut` is the expected failure.
