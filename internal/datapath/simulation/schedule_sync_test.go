@@ -27,6 +27,7 @@ func (cluster *cluster) restartWithoutVolumes(targets []*node, volumeIndexes ...
 		cluster.stopNodesLocked(true, targets)
 		for _, target := range targets {
 			cluster.traceLocked(nil, "%s: unmount %v", target.name, volumeIndexes)
+			target.hasFailed = true // As with a failed disk or a mark-down, a move may end without these records.
 			target.disk.UnmountVolumes(volumeIndexes...)
 		}
 	})
