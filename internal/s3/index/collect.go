@@ -57,7 +57,7 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time, fenceCopies fu
 		return 0, err
 	}
 	garbageIDs := videoIDSet{}
-	err = database.runWithHead(ctx, func(q sqldb.Querier, current head) error {
+	err = database.readWithHead(ctx, func(q sqldb.Querier, current head) error {
 		if current.awaitsJournaledRebuild() || current.getPauseEnd().After(now) {
 			return nil
 		}

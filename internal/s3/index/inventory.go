@@ -49,7 +49,7 @@ func (s *storage) readRegisteredJournal(
 	ctx context.Context, database verifiedDatabase, minSequence int64, known []journal.Video,
 ) (current head, videos []journal.Video, err error) {
 	videoIDs := videoIDSet{}
-	err = database.runWithHead(ctx, func(q sqldb.Querier, h head) error {
+	err = database.readWithHead(ctx, func(q sqldb.Querier, h head) error {
 		current = h
 		return q.Query(ctx, "SELECT video_id FROM s3_journal WHERE sequence >= ?", []any{minSequence}, videoIDs.addRow)
 	})

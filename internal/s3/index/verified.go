@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"strings"
 
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -19,9 +20,14 @@ func (x *Index) verifyDatabase(ctx context.Context) (verifiedDatabase, error) {
 	return verifiedDatabase{x.database, x.validation.Load().version}, err
 }
 
-// runWithHead runs body in a transaction, unless the database has been replaced, has lost a batch, or is outdated.
-func (d verifiedDatabase) runWithHead(ctx context.Context, body func(sqldb.Querier, head) error) error {
-	return d.Database.RunTransaction(ctx, func(q sqldb.Querier) error {
+// readWithHead runs body, which only reads, in a transaction that verifyBefore has checked.
+func (d verifiedDatabase) readWithHead(ctx context.Context, body func(sqldb.Querier, head) error) error {
+	return sqldb.RunReadTransaction(ctx, d.Database, d.verifyBefore(ctx, body))
+}
+
+// verifyBefore returns a transaction that runs body, unless the database has been replaced, has lost a batch, or is outdated.
+func (d verifiedDatabase) verifyBefore(ctx context.Context, body func(sqldb.Querier, head) error) func(sqldb.Querier) error {
+	return func(q sqldb.Querier) error {
 		current, err := readHead(ctx, q)
 		if err != nil {
 			return err
@@ -33,11 +39,11 @@ func (d verifiedDatabase) runWithHead(ctx context.Context, body func(sqldb.Queri
 			return ErrStaleDatabase
 		}
 		return body(q, current)
-	})
+	}
 }
 
 func (d verifiedDatabase) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
-	return d.runWithHead(ctx, func(q sqldb.Querier, _ head) error { return body(q) })
+	return d.Database.RunTransaction(ctx, d.verifyBefore(ctx, func(q sqldb.Querier, _ head) error { return body(q) }))
 }
 
 func (d verifiedDatabase) Execute(ctx context.Context, statement string, arguments ...any) (rowCount int64, err error) {
@@ -49,5 +55,8 @@ func (d verifiedDatabase) Execute(ctx context.Context, statement string, argumen
 }
 
 func (d verifiedDatabase) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
+	if strings.HasPrefix(statement, "SELECT ") {
+		return d.readWithHead(ctx, func(q sqldb.Querier, _ head) error { return q.Query(ctx, statement, arguments, visit) })
+	}
 	return d.RunTransaction(ctx, func(q sqldb.Querier) error { return q.Query(ctx, statement, arguments, visit) })
 }

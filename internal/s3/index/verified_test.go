@@ -69,3 +69,15 @@ func TestMaintenanceFailsOnAFormerPrimary(t *testing.T) {
 		})
 	}
 }
+
+func TestVerifiedScanOfSQLiteBlocksNoWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, createSQLitePath)
+	database, err := f.openCommand().verifyDatabase(t.Context())
+	requireSuccess(t, err)
+	requireSuccess(t, database.Query(t.Context(), "SELECT sequence FROM s3_head", nil, func(sqldb.ScanFunc) error {
+		f.putObject("key", "text")
+		return nil
+	}))
+	f.requireText("key", "text")
+}

@@ -39,6 +39,14 @@ func (p sqlitePools) RunTransaction(ctx context.Context, body func(Querier) erro
 	return p.pool.RunTransaction(ctx, body)
 }
 
+// RunReadTransaction is RunTransaction for a body that only reads. It takes no lock that a writer waits for.
+func RunReadTransaction(ctx context.Context, database Database, body func(Querier) error) error {
+	if pools, isSQLite := database.(sqlitePools); isSQLite {
+		database = pools.readPool
+	}
+	return database.RunTransaction(ctx, body)
+}
+
 // truncateLongWAL waits for the running reads. SQLite's own checkpoints never do, so while reads overlap, it never
 // restarts the log. Reads that start meanwhile neither wait nor delay it.
 func (p sqlitePools) truncateLongWAL(ctx context.Context) error {
@@ -81,8 +89,8 @@ func openSQLite(path string) (Database, error) {
 		return nil, err
 	}
 	// 64 MiB hold the pages that a full batch of scattered keys modifies.
-	writeConnections, writeErr := openSQLiteConnections(absolutePath, "cache_size(-65536)")
-	readConnections, readErr := openSQLiteConnections(absolutePath)
+	writeConnections, writeErr := openSQLiteConnections(absolutePath, "immediate", "cache_size(-65536)")
+	readConnections, readErr := openSQLiteConnections(absolutePath, "deferred")
 	if err := errors.Join(writeErr, readErr); err != nil {
 		return nil, err
 	}
@@ -112,10 +120,10 @@ func computeFileID(path string) (int64, error) {
 	return int64(xxhash.Sum64(fmt.Append(bootID, status.Dev, status.Ino))>>1 | 1), nil
 }
 
-func openSQLiteConnections(absolutePath string, pragmas ...string) (*sql.DB, error) {
+func openSQLiteConnections(absolutePath, transactionMode string, pragmas ...string) (*sql.DB, error) {
 	parameters := url.Values{
 		"mode":    {"rw"},
-		"_txlock": {"immediate"},
+		"_txlock": {transactionMode},
 		"_pragma": append(pragmas,
 			"busy_timeout(5000)", "journal_mode(WAL)", "synchronous(FULL)", "journal_size_limit(67108864)"),
 	}
