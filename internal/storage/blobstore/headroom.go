@@ -101,9 +101,9 @@ func (volume *volume) leavesHeadroom(operations []*operation, pendingBytes int64
 
 // commitAboveHeadroom is commitWithBallast, unless operations would take the headroom that they must leave.
 func (volume *volume) commitAboveHeadroom(operations []*operation) {
-	// Only a checkpoint frees the space of a drop, and the drops of a tiny video take more than its delete frees.
-	if operations[0].isForced && volume.space.lacksMergeSpace.Load() {
-		failOperations(operations, errNoMergeSpace)
+	// Only a checkpoint frees the space of a drop. Until then it splits the runs that coalescing could free.
+	if operations[0].isForced && volume.space.lacksCheckpointSpace.Load() {
+		failOperations(operations, ErrFull)
 		return
 	}
 	if !volume.hasFullBallast() {
@@ -161,6 +161,13 @@ func (store *DiskStore) requestReclamation() (isRequested bool) {
 		}
 	}
 	return isRequested
+}
+
+// updateCheckpointSpace is checkCheckpointSpace without a compaction, and sets lacksCheckpointSpace.
+func (volume *volume) updateCheckpointSpace() (canMerge bool, err error) {
+	canMerge, err = volume.checkCheckpointSpace(0)
+	volume.space.lacksCheckpointSpace.Store(err != nil)
+	return canMerge, err
 }
 
 // checkCheckpointSpace fails unless a checkpoint fits after copiedBytes of records. Its table is garbage until Pebble

@@ -132,6 +132,9 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	if !isShortOfSpace { // A round longer than erasureDelay has a backlog, and delays the erasures of the next.
 		volume.burstStartedAt, volume.pacingDeadline = time.Now(), now.Add(volume.erasureDelay)
 	}
+	if isShortOfSpace || volume.space.lacksCheckpointSpace.Load() {
+		_, _ = volume.updateCheckpointSpace() // The next checkpoint reports the error.
+	}
 	hasViewers := store.options.HasViewers != nil && store.options.HasViewers()
 	err := store.reclaimSpace(volume, isShortOfSpace || isIdle, isShortOfSpace || isIdle && !hasViewers)
 	volume.pacingDeadline = time.Time{}

@@ -27,13 +27,13 @@ const (
 
 // spaceBudget is the space accounting of one volume.
 type spaceBudget struct {
-	device          vfs.DeviceID              // of the file system
-	limitBytes      atomic.Int64              // the configured limit or the last measured size, whichever is smaller
-	pendingBytes    atomic.Int64              // admitted writes and staged replicas that the index does not count yet
-	cachedUsage     atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
-	ballast         ballast
-	headroom        relocationHeadroom
-	lacksMergeSpace atomic.Bool // the last checkpoint was postponed
+	device               vfs.DeviceID              // of the file system
+	limitBytes           atomic.Int64              // the configured limit or the last measured size, whichever is smaller
+	pendingBytes         atomic.Int64              // admitted writes and staged replicas that the index does not count yet
+	cachedUsage          atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
+	ballast              ballast
+	headroom             relocationHeadroom
+	lacksCheckpointSpace atomic.Bool // see updateCheckpointSpace
 }
 
 type diskUsage struct {

@@ -212,8 +212,8 @@ func (volume *volume) writeCheckpoint() error {
 	if err := volume.checkHealthy(); err != nil || volume.index.getUsage().tailRecordCount == 0 {
 		return err
 	}
-	canMerge, err := volume.checkCheckpointSpace(0)
-	if volume.space.lacksMergeSpace.Store(errors.Is(err, errNoMergeSpace)); err != nil {
+	canMerge, err := volume.updateCheckpointSpace()
+	if err != nil {
 		return volume.handleError(fmt.Errorf("write checkpoint: %w", err))
 	}
 	volume.index.database.defersMerges = !canMerge
