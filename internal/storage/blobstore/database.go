@@ -332,7 +332,7 @@ func (database *database) writeTable(path string, writeChanges func(set setFunct
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), database.options.MakeWriterOptions(0, database.pebble.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(newBufferedFile(file)), database.options.MakeWriterOptions(0, database.pebble.TableFormat()))
 	writeChanges(func(key, value []byte) {
 		switch {
 		case err != nil:

@@ -74,16 +74,32 @@ func TestReadsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
 	}
 }
 
-// countOperations returns a counter of the operations of the capacity volume that a hard disk pays a seek for.
-func countOperations(options *blobstore.Options) *atomic.Int64 {
+// countOperations returns a counter of the operations below pathPrefix that a hard disk pays a seek for.
+func countOperations(options *blobstore.Options, pathPrefix string) *atomic.Int64 {
 	var operationCount atomic.Int64
 	withInjector(func(op errorfs.Op) error {
-		if strings.HasPrefix(op.Path, "/data/capacity") && (op.Kind == errorfs.OpFileReadAt || op.Kind.ReadOrWrite() == errorfs.OpIsWrite) {
+		if strings.HasPrefix(op.Path, pathPrefix) && (op.Kind == errorfs.OpFileReadAt || op.Kind.ReadOrWrite() == errorfs.OpIsWrite) {
 			operationCount.Add(1)
 		}
 		return nil
 	})(options)
 	return &operationCount
+}
+
+// The join of a volume waits for the checkpoints of its drops. This table has about 200 blocks.
+func TestCheckpointWritesItsTableInWindows(t *testing.T) {
+	const maxOperationCount = 30
+	var operationCount *atomic.Int64
+	harness := newMemoryHarness(t, func(options *blobstore.Options) { operationCount = countOperations(options, "/data/capacity/ingest") })
+	harness.StopMaintenance()
+	records := make([]blobstore.Record, 10_000)
+	for number := range records {
+		records[number].Key = newSyntheticKey(number, blobstore.KindCommitMarker)
+	}
+	storetest.PutRecords(t, harness, records...)
+	if harness.expectSuccess(harness.WriteCheckpoints()); operationCount.Load() > maxOperationCount {
+		t.Errorf("operationCount=%d maxOperationCount=%d", operationCount.Load(), maxOperationCount)
+	}
 }
 
 // The index has about 900 blocks, and the deleted videos are in most of them.
@@ -104,7 +120,7 @@ func TestStartAfterCrashReadsIndexInWindows(t *testing.T) {
 		image := harness.cloneCrashImage(0, 0)
 		harness.expectSuccess(harness.Close())
 		harness.options.FileSystem = image
-		operationCount := countOperations(&harness.options)
+		operationCount := countOperations(&harness.options, "/data/capacity")
 		harness.openStore()
 		if actualCount := operationCount.Load(); actualCount > maxOperationCount {
 			t.Errorf("operationCount=%d maxOperationCount=%d", actualCount, maxOperationCount)

@@ -1,11 +1,14 @@
 package blobstore
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -126,6 +129,27 @@ func (file *tableFile) loadWindow(offset int64) []byte {
 	}
 	file.cache.addWindow(tableWindow{file, offset, data})
 	return data
+}
+
+// bufferedFile writes a table in windows. The join of a volume waits for its checkpoints.
+type bufferedFile struct {
+	vfs.File
+	writer *bufio.Writer
+}
+
+func newBufferedFile(file vfs.File) bufferedFile {
+	return bufferedFile{file, bufio.NewWriterSize(file, sweepWindowBytes)}
+}
+
+// Write implements vfs.File.
+func (file bufferedFile) Write(data []byte) (int, error) { return file.writer.Write(data) }
+
+// Sync implements vfs.File.
+func (file bufferedFile) Sync() error {
+	if err := file.writer.Flush(); err != nil {
+		return err
+	}
+	return file.File.Sync()
 }
 
 func sortUniqueIDs(ids []videoid.ID) []videoid.ID {

@@ -13,7 +13,7 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 - Other writes leave a headroom to tombstones, and tombstones leave one to relocation. A tombstone waits for reclamation instead of taking that.
 - Tombstones that free nothing on a volume leave more. On ext4, the abort markers of refused uploads had otherwise taken both headrooms.
 - The ballast grows with the number of records, so that it covers both when another program fills the disk.
-- Checkpoints stop once their unmerged tables would take what deletes free.
+- Checkpoints stop once their unmerged tables would take what deletes free. Superseded records then get no drop, which would split the runs.
 
 **Rejected.** A tombstone that overwrites a dead header needs no space, but frees none, and release 0.5.0 would not replay it.
 
@@ -22,4 +22,4 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 **Limits.** Each emptied segment keeps one page until a checkpoint. With fragments of 33 bytes on a disk of 6 MiB, whose segments have 96 KiB, all 17,160 deletes succeeded, but freed only 0.4 MB.
 A disk that an earlier release has left with 0 bytes and no ballast needs a few free pages from the operator.
 
-**Test.** `TestDeletesOfSmallVideosFreeAFullDisk`.
+**Tests.** `TestDeletesOfSmallVideosFreeAFullDisk`, `TestRestartCountsNoRelocatedRecordWhoseCopyIsErased` and `TestCorruptCopyOfRelocatedTombstoneClearsValues`.
