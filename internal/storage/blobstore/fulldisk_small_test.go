@@ -25,16 +25,21 @@ import (
 
 const limitedPageBytes = 4096
 
-// limitedFileSystem gives a directory on the real file system totalBytes, in pages, as a tmpfs does. Holes free space.
+// limitedFileSystem applies a spaceLimit.
 type limitedFileSystem struct {
 	vfs.FS
+	*spaceLimit
+}
+
+// spaceLimit gives a directory on the real file system totalBytes, in pages, as a tmpfs does. Holes free space.
+type spaceLimit struct {
 	root       string
 	mutex      sync.Mutex
 	totalBytes int64
 	usedBytes  int64 // at least the allocated bytes
 }
 
-func (limited *limitedFileSystem) measureLocked() {
+func (limited *spaceLimit) measureLocked() {
 	limited.usedBytes = 0
 	_ = filepath.Walk(limited.root, func(_ string, info fs.FileInfo, err error) error { // A file may vanish meanwhile.
 		if err == nil && !info.IsDir() {
@@ -45,31 +50,31 @@ func (limited *limitedFileSystem) measureLocked() {
 }
 
 // takeFreeSpace acts like another program that fills the disk.
-func (limited *limitedFileSystem) takeFreeSpace() {
+func (limited *spaceLimit) takeFreeSpace() {
 	limited.mutex.Lock()
 	defer limited.mutex.Unlock()
 	limited.measureLocked()
 	limited.totalBytes = limited.usedBytes
 }
 
-func (limited *limitedFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (limited limitedFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	limited.mutex.Lock()
 	defer limited.mutex.Unlock()
 	limited.measureLocked()
 	return vfs.DiskUsage{TotalBytes: uint64(limited.totalBytes), AvailBytes: uint64(max(0, limited.totalBytes-limited.usedBytes))}, nil
 }
 
-func (limited *limitedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (limited limitedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := limited.FS.Create(path, category)
 	if err != nil || !strings.HasPrefix(path, limited.root) {
 		return file, err
 	}
-	return &limitedFile{File: file, limited: limited}, nil
+	return &limitedFile{File: file, limited: limited.spaceLimit}, nil
 }
 
 type limitedFile struct {
 	vfs.File
-	limited            *limitedFileSystem
+	limited            *spaceLimit
 	writeOffset, pages int64
 }
 
@@ -113,16 +118,20 @@ type smallVideoScenario struct {
 
 func TestDeletesOfSmallVideosFreeAFullDisk(t *testing.T) {
 	t.Parallel()
-	for _, scenario := range []smallVideoScenario{{700, 4 << 20, false, true}, {700, 4 << 20, true, false}, {3000, 4 << 20, true, false}} {
+	scenarios := []smallVideoScenario{{3000, 4 << 20, true, false}, {700, 4 << 20, false, true}, {700, 4 << 20, true, false}}
+	if isRaceBuild {
+		scenarios = scenarios[:1]
+	}
+	for _, scenario := range scenarios {
 		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) { synctest.Test(t, scenario.runScenario) })
 	}
 }
 
 func (scenario smallVideoScenario) runScenario(t *testing.T) {
-	limited := &limitedFileSystem{totalBytes: scenario.totalBytes}
+	limited := limitedFileSystem{spaceLimit: &spaceLimit{totalBytes: scenario.totalBytes}}
 	harness := newDiskHarness(t, func(options *blobstore.Options) {
 		limited.root = options.CapacityDirectories[0]
-		options.WrapFileSystem = func(base vfs.FS) vfs.FS { limited.FS = base; return limited }
+		options.WrapFileSystem = func(base vfs.FS) vfs.FS { return limitedFileSystem{base, limited.spaceLimit} }
 		options.OnLoss = func(keys []blobstore.Key) { t.Errorf("lostRecordCount=%d", len(keys)) }
 	})
 	harness.restartWith(func() { harness.expectSuccess(os.RemoveAll(harness.options.FastDirectories[0])) }) // It takes no overflow.
