@@ -23,3 +23,6 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 A disk that an earlier release has left with 0 bytes and no ballast needs a few free pages from the operator.
 
 **Tests.** `TestDeletesOfSmallVideosFreeAFullDisk`, `TestRestartCountsNoRelocatedRecordWhoseCopyIsErased` and `TestCorruptCopyOfRelocatedTombstoneClearsValues`.
+
+**After a rollback.** Release 0.5.0 read every live record and tombstone of a relocated volume without a checkpoint. It cannot see that a `void` record covers an unlogged drop, so it logged 44 of 90 evicted records as corrupt when it removed them again.
+Avoiding that would need either no coalescing before the upgrade is finalized, which refuses deletes, or a rebuild of the index by 0.5.0, which takes hours on a large disk. Neither is worth a log line.
