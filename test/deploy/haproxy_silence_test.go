@@ -10,6 +10,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -99,6 +100,10 @@ func (nodes *hangingNodes) waitUntilEnded(proxyURL string, request hungRequest, 
 		if receivedCount := nodes.receivedCount.Load(); request.expectedStatus != http.StatusOK && receivedCount > 1 {
 			nodes.t.Fatalf("a write was repeated: receivedCount=%d", receivedCount)
 		}
+		// A client that is still writing may get the reset of its connection before it reads the response.
+		if request.bodyBytes > 1<<20 && err != nil && !os.IsTimeout(err) && nodes.receivedCount.Load() == 1 {
+			return nil
+		}
 		if err == nil && status != request.expectedStatus {
 			return fmt.Errorf("status=%d expectedStatus=%d", status, request.expectedStatus)
 		}
@@ -187,6 +192,23 @@ func TestHAProxySendsNoUploadToAHungTLSNode(t *testing.T) {
 	sendUploads()
 	nodes.hungNodeName.Store(new(findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")))
 	sendUploads()
+}
+
+// A stall moves a read, but it must not end an upload, whose client could not know the result.
+func TestHAProxyKeepsAnUploadThroughAStallOfItsNode(t *testing.T) {
+	t.Parallel()
+	for _, regionsStatus := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+		nodes := &hangingNodes{t: t, path: "/v1/videos", regionsStatus: regionsStatus}
+		proxyURL := newMockSite(t, nodes.serveRequest).startPlainHAProxy()
+		// On a busy machine the stall may exceed 2.5 s, which rightly ends the upload.
+		testcluster.WaitUntil(t, "an upload outlasts a stall of 1 s", func() error {
+			nodes.hungNodeName.Store(nil)
+			waitUntilAtLeast(t, &nodes.checkCount, nodes.checkCount.Load()+30)
+			resumption := time.AfterFunc(time.Second, func() { nodes.hungNodeName.Store(new("none")) })
+			defer resumption.Stop()
+			return checkSlowUpload(t, proxyURL)
+		})
+	}
 }
 
 // A node that drains fails its health checks, and then refuses their connections, while it ends its requests.

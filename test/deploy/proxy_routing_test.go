@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
@@ -72,9 +74,19 @@ func TestProxiesSpreadFrequentReadsOfAVideo(t *testing.T) {
 		// A busy machine may stay below the rate. A late node's reads go to its successor east-2, not to east-0.
 		testcluster.WaitUntil(t, name+" spreads a tenth of the reads to each node", func() error {
 			readCounts := map[string]int{}
+			var mutex sync.Mutex
+			var reads errgroup.Group
+			reads.SetLimit(6) // More open transfers would spread the reads too.
 			for range readCount {
-				readCounts[findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, "")]++
+				reads.Go(func() error {
+					nodeName, err := fetchBody(proxyURL + mockVideoPath)
+					mutex.Lock()
+					defer mutex.Unlock()
+					readCounts[string(nodeName)]++
+					return err
+				})
 			}
+			testcluster.Require(t, reads.Wait())
 			if min(readCounts["east-0"], readCounts["east-2"]) < readCount/10 {
 				return fmt.Errorf("readCounts=%v", readCounts)
 			}

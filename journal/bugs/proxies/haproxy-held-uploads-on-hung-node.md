@@ -23,3 +23,5 @@
 
 **Tests.** `TestHAProxyEndsAnUploadOnAHungNode`, `TestHAProxySendsNoUploadToAHungTLSNode`, `TestHAProxyMovesOtherIdempotentRequestsOffAHungNode` and `TestS3HAProxyEndsARequestOnAHungGateway`.
 `TestHAProxyKeepsASlowUploadOnAStoppingNode` and `TestS3HAProxyKeepsASlowWriteOnAStoppingGateway` guard a graceful stop.
+
+**A regression of the first fix.** In an isolated region, uploads shared the rule of reads, so a stall of 200 ms gave them `502`. They have their own backend now: `TestHAProxyKeepsAnUploadThroughAStallOfItsNode`.
