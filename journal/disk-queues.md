@@ -49,7 +49,7 @@ Kilobyte videos, at 8.1 ms per fragment and a capacity of 247, do worse:
 | **It queues the rest after 5 ms** | 150, 189 ms | 215, 1,027 ms | 81, 3,455 ms |
 | The same, and the window counts the disk wait | 150, 189 ms | 253, 2,147 ms | 84, 3,501 ms |
 
-So at six times the capacity their goodput falls to a third. The likely cause is that their resolver rotates, and each new one admits a whole period's reads before its first report. That is not fixed.
+So at six times the capacity their goodput falls to a third. The likely cause is that their resolver rotates, and each new one admits a whole period's reads before its first report. A trace [confirmed that](bugs/reads/rotating-resolver-missed-disk-backlog.md).
 
 ## Flash and tmpfs
 CPU time of `ReadRange` in µs, before and after the commit that added the queue, in five alternating runs on a busy machine. A view is three ranges of a 560 KB fragment.

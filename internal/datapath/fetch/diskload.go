@@ -8,6 +8,8 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -15,6 +17,9 @@ const (
 	busyDiskBacklog = 40 * time.Millisecond
 	// remoteSpareCount is the number of holders in the other region that a rebuild does not need, at any width.
 	remoteSpareCount = 3
+	// backlogRefreshInterval bounds the requests of RefreshDiskBacklogs, and backlogRefreshDelay covers their answers.
+	backlogRefreshInterval = 50 * time.Millisecond
+	backlogRefreshDelay    = 2 * time.Millisecond
 	// maxBusySlotsCount bounds the views whose busy holders a node remembers.
 	maxBusySlotsCount = 4096
 )
@@ -32,11 +37,26 @@ func (machine *Machine) getRegionBacklog(region, spareCount int) time.Duration {
 	return backlogs[max(len(backlogs)-1-spareCount, 0)]
 }
 
+// mayLackDiskTime reports whether the fetch starts a cold view.
+func (machine *Machine) mayLackDiskTime() bool {
+	request := &machine.goal.Request
+	return machine.isRefusable() && !request.IsHot && request.Range.Count > 0
+}
+
+// startBacklogRefresh reports whether the fetch should wait for current backlogs. The resolver of a batched rebuild
+// rotates, and the replies to its last batch wait in the very queues that they would report.
+func (machine *Machine) startBacklogRefresh() bool {
+	request := &machine.goal.Request
+	return (machine.goal.HasOwnDiskBacklog || machine.driver.HasDiskBacklogs()) && machine.mayLackDiskTime() &&
+		request.IsCommitted && IsBatched(machine.clusterMap, machine.region, request.Range.ID) &&
+		machine.driver.RefreshDiskBacklogs(machine.slots)
+}
+
 // lacksDiskTime reports whether the fetch starts a view that the disks of its two regions have no time for. One slow
 // disk in this region, which a hedge can replace, refuses nothing.
 func (machine *Machine) lacksDiskTime() bool {
 	request := &machine.goal.Request
-	if !machine.isRefusable() || request.IsHot || request.Range.Count == 0 || !machine.driver.HasDiskBacklogs() {
+	if !machine.mayLackDiskTime() || !machine.driver.HasDiskBacklogs() {
 		return false
 	}
 	hash := request.Range.ID.GetHash()
@@ -99,6 +119,23 @@ func (machine *Machine) deferBusyHolders(sources []source) {
 		machine.driver.RecordBusySlots(&chunkRange.ID, busySlots)
 	}
 	deferSlots(sources, busySlots)
+}
+
+// RefreshDiskBacklogs implements driver. A holder answers a request without ranges at once.
+func (fetch *Fetch) RefreshDiskBacklogs(slots []clustermap.Slot) (hasAsked bool) {
+	if !fetch.fetcher.backlogRefreshes.Allow() {
+		return false
+	}
+	view := fetch.View
+	for _, slot := range slots {
+		peer.Start(view, slot.Node, wire.ReadShards, &wire.ReadShardsRequest{}, batchOptions, func(response *wire.ReadShardsResponse, err error) {
+			if err == nil {
+				view.RecordDiskBacklog(slot.Node, response.DiskBacklog)
+				response.Release()
+			}
+		})
+	}
+	return true
 }
 
 // RecordBusySlots implements driver.

@@ -19,6 +19,7 @@ func (fake *fakeDriver) RecordBusySlots(_ *videoid.ID, slots clustermap.SlotSet)
 	fake.busySlots = slots
 }
 func (fake *fakeDriver) GetBusySlots(*videoid.ID) clustermap.SlotSet { return fake.busySlots }
+func (*fakeDriver) RefreshDiskBacklogs([]clustermap.Slot) bool       { return false }
 func (*fakeDriver) CountDiskRefusal()                                {}
 
 func (fake *fakeDriver) HasDiskBacklogs() bool {

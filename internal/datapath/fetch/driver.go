@@ -49,6 +49,8 @@ type environment interface {
 	RefundRetry()
 	// HasDiskBacklogs is false if GetDiskBacklog is 0 for every node.
 	HasDiskBacklogs() bool
+	// RefreshDiskBacklogs asks the holders of slots for their backlogs, unless this node has just done that.
+	RefreshDiskBacklogs(slots []clustermap.Slot) (hasAsked bool)
 	// RecordBusySlots sets the result of GetBusySlots for the later ranges of a view.
 	RecordBusySlots(id *videoid.ID, slots clustermap.SlotSet)
 	GetBusySlots(id *videoid.ID) clustermap.SlotSet

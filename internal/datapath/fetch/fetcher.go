@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -35,13 +36,14 @@ type Options struct {
 
 // Fetcher starts the fetches of one node. It is safe for concurrent use.
 type Fetcher struct {
-	options        Options
-	ctx            context.Context
-	budgets        [queueCount]memoryBudget
-	batches        []batchSet           // By loop.
-	beatenResolver atomic.Pointer[call] // The latest argument of RecordBeatenResolver.
-	buffers        buffer.Pool
-	busySlots      *lru.Cache[uint64, clustermap.SlotSet] // By the hash of the video.
+	options          Options
+	ctx              context.Context
+	budgets          [queueCount]memoryBudget
+	batches          []batchSet           // By loop.
+	beatenResolver   atomic.Pointer[call] // The latest argument of RecordBeatenResolver.
+	backlogRefreshes *rate.Limiter
+	buffers          buffer.Pool
+	busySlots        *lru.Cache[uint64, clustermap.SlotSet] // By the hash of the video.
 
 	extraShardBytes, shedCount prometheus.Counter
 
@@ -50,7 +52,7 @@ type Fetcher struct {
 
 // NewFetcher returns a Fetcher that works until ctx ends.
 func NewFetcher(ctx context.Context, options Options) *Fetcher {
-	fetcher := &Fetcher{options: options, ctx: ctx}
+	fetcher := &Fetcher{options: options, ctx: ctx, backlogRefreshes: rate.NewLimiter(rate.Every(backlogRefreshInterval), 1)}
 	fetcher.extraShardBytes = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "coralreel_extra_shard_bytes_total",
 		Help: "Shard bytes requested from other regions beyond a rebuild's minimum.",

@@ -120,6 +120,7 @@ func (machine *Machine) planGather() {
 	if isBatched {
 		seed = uint64(machine.self) // All of this node's batched rebuilds use one remote region.
 		machine.shards.isBatched = true
+		plan.waitsInDiskQueues = true
 		plan.localBatchDelay, plan.remoteBatchDelay = machine.driver.OpenBatch()
 	}
 	machine.addShardSources(machine.region)

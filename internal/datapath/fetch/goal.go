@@ -82,6 +82,8 @@ type Goal struct {
 	Role    Role
 	// IsProbe makes even a gateway ask the disks itself, and requires a manifest from as many fragments as a rebuild needs.
 	IsProbe bool
+	// HasOwnDiskBacklog says that clients' requests wait for this node's capacity disks.
+	HasOwnDiskBacklog bool
 	// HasHint says that the node Hint has a replica.
 	HasHint bool
 	Hint    clustermap.NodeIndex

@@ -214,6 +214,9 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueColdResolver)
 	case next == stateDelegate:
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueHotResolver)
+	case next == stateGather && !machine.hasTicket && machine.startBacklogRefresh():
+		machine.state = stateBackoff
+		machine.retryAt = now + backlogRefreshDelay
 	case next == stateGather && !machine.hasTicket && machine.lacksDiskTime():
 		machine.driver.CountDiskRefusal()
 		machine.finishFetch(now, wire.ErrOverloaded)

@@ -94,6 +94,8 @@ type plan struct {
 	// hedgeAt is the time before which no source is asked while another is waited for.
 	hedgeAt            time.Duration
 	readsCapacityDisks bool
+	// waitsInDiskQueues says that the requests overtake no backlog, so none to a busy disk is overdue.
+	waitsInDiskQueues bool
 	// usesBulkConnections says that the requests to other regions have rpc.ClassBulk.
 	usesBulkConnections bool
 	received            clustermap.SlotSet
@@ -190,7 +192,8 @@ func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now t
 	case isOnTime:
 		expected.onTime |= asked.parts
 	case !isHealthy || asked.isParent:
-	case elapsed < overdueFactor*(plan.getLimit(asked)-latency.diskAllowance)+latency.diskAllowance:
+	case elapsed < overdueFactor*(plan.getLimit(asked)-latency.diskAllowance)+latency.diskAllowance,
+		plan.waitsInDiskQueues && environment.GetDiskBacklog(asked.node) > busyDiskBacklog:
 		expected.late |= asked.parts
 		expected.lateCount++
 	default:

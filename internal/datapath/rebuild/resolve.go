@@ -104,6 +104,7 @@ func (resolver *Resolver) shouldRefuse(class admission.Class, requested *wire.Ch
 
 func (resolution *resolution) joinNextFlight(loop *eventloop.Loop) {
 	goal := fetch.Goal{Request: resolution.served.Request, Role: fetch.RoleResolver}
+	goal.HasOwnDiskBacklog = resolution.resolver.Local.Blobs.GetDiskBacklog() > 0
 	next := &goal.Request.Range
 	next.First += len(resolution.waiter.Span.Chunks)
 	next.Count = min(getRangeEnd(next.First), resolution.demandEnd) - next.First

@@ -8,9 +8,21 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
-// The limits are those that TestSaturatedHardDisksRefuseTheExcessAtOnce has for larger videos. See journal/disk-queues.md.
+// A disk's first reads count as 20 ms each, so its first backlogs are too low. See journal/bugs/reads/rotating-resolver-missed-disk-backlog.md.
 func TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectRace(t, checkKilobyteOverload(t, 0))
+}
+
+func TestMeasuredHardDisksRefuseExcessKilobyteVideosAtOnce(t *testing.T) {
+	t.Parallel()
+	if err := checkKilobyteOverload(t, 15*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkKilobyteOverload has the limits of TestSaturatedHardDisksRefuseTheExcessAtOnce. A light load of warmUpDuration comes first.
+func checkKilobyteOverload(t *testing.T, warmUpDuration time.Duration) (violation error) {
 	const accessTime, duration, videoCount = 100 * time.Millisecond, 4 * time.Second, 150
 	const width, diskCount, readsPerView = 4, 12, 5
 	const capacity = diskCount * int(duration/accessTime) / readsPerView
@@ -25,14 +37,16 @@ func TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce(t *testing.T) {
 			cluster.requireSuccess(cluster.demoteVideo(cluster.getHolder(0), uploaded))
 			videos[index] = uploaded
 		}
+		if warmUpDuration > 0 {
+			cluster.offerViews(videos, 10, warmUpDuration)
+		}
 		overload := cluster.offerViews(videos, 6*float64(capacity)/duration.Seconds(), duration)
 		if len(overload.starts) == 0 {
 			t.Fatalf("no view has started: refusalCount=%d", len(overload.refusals))
 		}
-		var violation error
 		if p90Start := overload.starts[len(overload.starts)*9/10]; p90Start > 15*accessTime || len(overload.starts) < capacity*3/4 {
 			violation = fmt.Errorf("p90Start=%v viewCount=%d capacity=%d", p90Start, len(overload.starts), capacity)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
+	return violation
 }
