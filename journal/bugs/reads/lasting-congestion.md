@@ -17,4 +17,15 @@ A confirmation ignores its budget in an isolated region, and when a log is too s
 **Cost.** A node that has overdrawn its audit budget monitors nothing until it is refilled. After a congestion, the purge that follows a loss beyond the fault budget can so be minutes late, or absent if the lost nodes have returned by then.
 `TestDeletionReachesCachesIfHoldersCrashAfterCongestion` showed that in about half of its runs, until [a busy node counted as alive](../../fail-closed-lookups.md#audits).
 
+**Two more attempts failed.** 114 nodes on one core took small uploads for 45 s. Each build was an upper bound of its idea, and unfit for release. The figures are single runs on a busy machine.
+
+| Build | Use of the core while idle | The core stayed over 90% busy after the load for |
+| --- | --- | --- |
+| Unchanged | 37% | 125 s |
+| A peer's recovery starts no comparison, ping or confirmation | 36% | 115 s, in a run beside the first |
+| A ping after 500 ms instead of 20, unresponsive after 3 s, down after 15 s | 20% | 80 s, and then at 78 to 102% for the remaining 90 s |
+
+So the requests that the test counts are not what keeps real nodes busy, and suppressing them would pass it without a gain. A profile of ten congested nodes had no dominant part:
+writes to peers took 20%, handlers 19%, handshakes 14% and the failure detector 10%. Their logs showed thousands of record deletions a minute, so a part of that time is real work that the load has left.
+
 **Test.** `TestStarvedIdleNodesSendNoMoreRequests` is the expected failure. It shows the added requests; the simulation has no limit on CPU time.
