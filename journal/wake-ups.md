@@ -54,4 +54,8 @@ because repair then opened every bulk connection at once. Those are now paced to
 | Paced | 54 ms | 88 ms | 219 ms |
 
 That still misses 50 ms. The runs on [separate machines](runs-machines.md#a-region-lost-and-its-return) have the figures for one node each.
-The expected failure is `e2e.TestHotReadsStayFastWhenRegionReturns`: with 30 nodes on one busy core, hot p99 rose from 14 and 25 ms to 442 and 606 ms. No further fix was tried.
+The expected failure is `e2e.TestHotReadsStayFastWhenRegionReturns`: with 30 nodes on one busy core, hot p99 rose from 14 and 25 ms to 442 and 606 ms.
+
+A later attempt combined every remaining lever, as an upper bound: probes and background dials five times as far apart, a key exchange without ML-KEM, and no comparison after a peer's recovery.
+In that test, two alternating pairs of runs gave 448 and 2,129 ms without it, and 89 and 182 ms with it. Their windows before the return had 9 to 61 ms.
+**It still missed 50 ms, and was not kept:** it delays the repair of the returning region, and weakens the key exchange. The three changes were not measured apart.
