@@ -105,22 +105,26 @@ func startPlainS3HAProxy(site proxySite, firstGateway, secondGateway string) (ur
 	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", writePlainS3Configuration(site, address, firstGateway, secondGateway)), address)
 }
 
-func TestS3HAProxyEndsARequestOnAHungGateway(t *testing.T) {
+func startHangingGateways(t *testing.T) (nodes *hangingNodes, proxyURL string) {
+	nodes = &hangingNodes{t: t, path: "/videos/clip"}
+	site := newMockSite(t, nodes.serveRequest)
+	return nodes, startPlainS3HAProxy(site, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"])
+}
+
+func TestS3HAProxyMovesAReadOffAHungGateway(t *testing.T) {
 	t.Parallel()
-	for method, expectedStatus := range map[string]int{http.MethodGet: http.StatusOK, http.MethodPut: http.StatusBadGateway} {
-		t.Run(method, func(t *testing.T) {
-			t.Parallel()
-			nodes := &hangingNodes{t: t, path: "/videos/clip"}
-			site := newMockSite(t, nodes.serveRequest)
-			proxyURL := startPlainS3HAProxy(site, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"])
-			nodes.waitUntilEnded(proxyURL, hungRequest{method, nodes.path, 0, expectedStatus}, 8, 6*time.Second)
-		})
-	}
+	nodes, proxyURL := startHangingGateways(t)
+	nodes.waitUntilEnded(proxyURL, hungRequest{http.MethodGet, nodes.path, 0, http.StatusOK}, 8, 6*time.Second)
+}
+
+func TestS3HAProxyEndsAWriteOnAHungGateway(t *testing.T) {
+	t.Parallel()
+	nodes, proxyURL := startHangingGateways(t)
+	nodes.checkWriteEnds(proxyURL, http.MethodPut, 8, 6*time.Second)
 }
 
 func TestS3HAProxyKeepsASlowWriteOnAStoppingGateway(t *testing.T) {
 	t.Parallel()
-	// On a busy machine a gateway may answer no check for 2.5 s, which rightly ends the write.
 	testcluster.WaitUntil(t, "the write succeeds", func() error {
 		site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
 		startGateway := func() string { return startStoppingServer(t, 0).Listener.Addr().String() }

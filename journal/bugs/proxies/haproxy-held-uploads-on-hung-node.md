@@ -10,10 +10,10 @@
 
 | Request | Rule |
 | --- | --- |
-| An upload | It has a new connection. A hung node completes no TLS handshake, so the upload moves before it is sent. If it was sent, it gets `502` after 3 s, provided that its node has answered nothing for 2.5 s |
-| A verification | It moves by that second rule |
+| An upload | It has a new connection. A hung node completes no TLS handshake, so the upload moves before it is sent. |
+| A verification | It moves after 3 s, if its node has answered nothing for 2.5 s |
 | A request for a signed URL, or a preflight | It is idempotent, and follows the rules of a read |
-| An S3 request | After 4 s a read moves and a write gets `502`, if two health checks of its gateway are unanswered at once. A relay counts them |
+| An S3 read | It moves after 4 s, if two health checks of its gateway are unanswered at once. A relay counts them |
 
 `on-marked-down shutdown-sessions` was not used. A node that drains or stops is marked down too, and must end its uploads.
 
@@ -21,7 +21,9 @@
 
 **Limit.** HAProxy decides once for each attempt. A request whose node hangs later than that still waits until the node resumes, at most 10 minutes.
 
-**Tests.** `TestHAProxyEndsAnUploadOnAHungNode`, `TestHAProxySendsNoUploadToAHungTLSNode`, `TestHAProxyMovesOtherIdempotentRequestsOffAHungNode` and `TestS3HAProxyEndsARequestOnAHungGateway`.
-`TestHAProxyKeepsASlowUploadOnAStoppingNode` and `TestS3HAProxyKeepsASlowWriteOnAStoppingGateway` guard a graceful stop.
+**Still open:** an upload to a hung node without TLS, and a write to a hung S3 gateway. `TestHAProxyEndsAnUploadOnAHungNode` and `TestS3HAProxyEndsAWriteOnAHungGateway` are the expected failures.
+The rule of verifications ended both with `502`, and was undone. An independent test showed that HAProxy then lost 38 of 40 refusals of unfinished uploads, without any fault.
+While a `tcp-response` rule waits, HAProxy 2.6 can close the client's connection without a response that the node follows with a half-close. Waiting for `res.len` instead of `status` lost 37 of 40.
 
-**A regression of the first fix.** In an isolated region, uploads shared the rule of reads, so a stall of 200 ms gave them `502`. They have their own backend now: `TestHAProxyKeepsAnUploadThroughAStallOfItsNode`.
+**Tests.** `TestHAProxySendsNoUploadToAHungTLSNode`, `TestHAProxyMovesOtherIdempotentRequestsOffAHungNode` and `TestS3HAProxyMovesAReadOffAHungGateway`.
+`TestProxiesForwardTheRefusalOfAnUnfinishedUpload` shows the regression. Three more keep an upload through a stall or a graceful stop, such as `TestHAProxyKeepsAnUploadThroughAStallOfItsNode`.
