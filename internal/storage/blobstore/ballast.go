@@ -34,7 +34,9 @@ func (ballast *ballast) hasSize(sizeBytes int64) bool { return ballast.sizeBytes
 
 // getBallastBytes returns a power of two, so that the file is seldom replaced.
 func (volume *volume) getBallastBytes(usage *volumeUsage) int64 {
-	sizeBytes := max(pageBytes, 2*volume.getDeletionBytes(usage), min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
+	deletionBytes := volume.getDeletionBytes(usage)
+	headroomBytes := deletionBytes + min(deletionBytes, maxRelocationHeadroomBytes) // The rounded size still holds both.
+	sizeBytes := max(pageBytes, 2*headroomBytes, min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
 	if volume.erasureTakesSpace { // The rounded size still holds a compaction, which replaces erasure on a full disk.
 		sizeBytes = max(sizeBytes, 2*(min(usage.allocatedBytes, volume.space.getSegmentBytes())+2*minCheckpointFreeBytes))
 	}

@@ -17,7 +17,7 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 
 **Rejected.** A tombstone that overwrites a dead header needs no space, but frees none, and release 0.5.0 would not replay it.
 
-**Cost.** The ballast takes up to 12 bytes per record. A delete on a full disk can wait 2 s. While checkpoints stop, a restart replays a longer tail and verifies the relocated segments.
+**Cost.** The ballast takes up to 12 bytes per record, plus 64 KiB. A delete on a full disk can wait 2 s. While checkpoints stop, a restart replays a longer tail and verifies the relocated segments.
 
 **Limits.** Each emptied segment keeps one page until a checkpoint. With fragments of 33 bytes on a disk of 6 MiB, whose segments have 96 KiB, all 17,160 deletes succeeded, but freed only 0.4 MB.
 A disk that an earlier release has left with 0 bytes and no ballast needs a few free pages from the operator.
