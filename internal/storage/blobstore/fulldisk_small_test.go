@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -37,13 +38,44 @@ type spaceLimit struct {
 	mutex      sync.Mutex
 	totalBytes int64
 	usedBytes  int64 // at least the allocated bytes
+	dataBytes  map[fileVersion]int64
+}
+
+type fileVersion struct {
+	path                                        string
+	sizeBytes, allocatedBytes, modificationTime int64
+}
+
+// measureFile omits the blocks of ext4's extent trees, whose number depends on the writes of other processes.
+func (limited *spaceLimit) measureFile(path string, info fs.FileInfo) int64 {
+	version := fileVersion{path, info.Size(), info.Sys().(*syscall.Stat_t).Blocks * 512, info.ModTime().UnixNano()}
+	if dataBytes, isKnown := limited.dataBytes[version]; isKnown {
+		return dataBytes
+	}
+	if version.sizeBytes == 0 { // It may be preallocated.
+		return version.allocatedBytes
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	var dataBytes int64
+	for end := int64(0); ; {
+		start, dataErr := file.Seek(end, unix.SEEK_DATA)
+		if end, err = file.Seek(start, unix.SEEK_HOLE); dataErr != nil || err != nil {
+			limited.dataBytes[version] = dataBytes
+			return dataBytes
+		}
+		dataBytes += (end - start + limitedPageBytes - 1) / limitedPageBytes * limitedPageBytes
+	}
 }
 
 func (limited *spaceLimit) measureLocked() {
 	limited.usedBytes = 0
-	_ = filepath.Walk(limited.root, func(_ string, info fs.FileInfo, err error) error { // A file may vanish meanwhile.
+	_ = filepath.Walk(limited.root, func(path string, info fs.FileInfo, err error) error { // A file may vanish meanwhile.
 		if err == nil && !info.IsDir() {
-			limited.usedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+			limited.usedBytes += limited.measureFile(path, info)
 		}
 		return nil
 	})
@@ -128,7 +160,7 @@ func TestDeletesOfSmallVideosFreeAFullDisk(t *testing.T) {
 }
 
 func (scenario smallVideoScenario) runScenario(t *testing.T) {
-	limited := limitedFileSystem{spaceLimit: &spaceLimit{totalBytes: scenario.totalBytes}}
+	limited := limitedFileSystem{spaceLimit: &spaceLimit{totalBytes: scenario.totalBytes, dataBytes: map[fileVersion]int64{}}}
 	harness := newDiskHarness(t, func(options *blobstore.Options) {
 		limited.root = options.CapacityDirectories[0]
 		options.WrapFileSystem = func(base vfs.FS) vfs.FS { return limitedFileSystem{base, limited.spaceLimit} }

@@ -20,6 +20,8 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 **Cost.** The ballast takes up to 12 bytes per record, plus 64 KiB. A delete on a full disk can wait 2 s. While checkpoints stop, a restart replays a longer tail and verifies the relocated segments.
 
 **Limits.** Each emptied segment keeps one page until a checkpoint. With fragments of 33 bytes on a disk of 6 MiB, whose segments have 96 KiB, all 17,160 deletes succeeded, but freed only 0.4 MB.
+On ext4 a segment's extent tree can take another page. With segments of 64 KiB, on a disk of 4 MiB whose reserve abort markers had used, deletes were then refused in 7 of 30 runs.
+The test counts only data pages, because other processes' writes decide the number of extents. Real processes on ext4 disks of 10 MiB completed every delete.
 A disk that an earlier release has left with 0 bytes and no ballast needs a few free pages from the operator.
 
 **Tests.** `TestDeletesOfSmallVideosFreeAFullDisk`, `TestRestartCountsNoRelocatedRecordWhoseCopyIsErased` and `TestCorruptCopyOfRelocatedTombstoneClearsValues`.
