@@ -9,6 +9,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -78,4 +79,21 @@ func TestGrowthBeforeFinalizationNeedsNoNewFormat(t *testing.T) {
 	first.FormatVersion = clustermap.FormatVersion2
 	grown := applyAndDecode(t, first, describeGrowth(first, 4)) // Map.Validate rejects the fields of FormatVersion3.
 	applyAndDecode(t, grown, placement.Change{MarkDown: []string{grown.Nodes[len(first.Nodes)].Name}})
+}
+
+// Without the mark, empty disks count as replaced, and their new group needs an answer from every candidate.
+func TestNodesThatGetGroupsInALaterChangeAreRegistered(t *testing.T) {
+	first := placementtest.CreateMap(t, 3, 3)
+	addition := describeGrowth(first, 6)
+	addition.Grow = false
+	grown := applyAndDecode(t, applyAndDecode(t, first, addition), placement.Change{Grow: true})
+	var violation error
+	for _, group := range grown.Groups[len(first.Groups):] {
+		for _, slot := range group.Slots {
+			if node := grown.Nodes[slot.Node]; int(slot.Node) >= len(first.Nodes) && !node.IsUnregistered {
+				violation = fmt.Errorf("node=%s has never started, has a new group, and awaits no registration", node.Name)
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -15,3 +15,9 @@
 
 **Tests.** `TestValuesReturnWithIntactVolumeThatIsMountedLate`, `TestGroupServesAfterLateMountsWithOneMachineDown`, `TestNewGroupServesWhileOneAddedNodeNeverStarts` and `TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown`.
 For safety: `TestValuesDoNotReturnWithVolumeThatHasServedAlone`, `TestReplacedNodesOfNewGroupDoNotPassForNew`, `TestUnregisteredNodeAcknowledgesNoRecord` and `TestSeedsWithLateMountsAndNewGroups`.
+
+## Still open: growth in two steps
+
+An independent test ran `cluster add` and then `cluster grow`, both before the nodes started with a permit. With one of them missing, 35 and 39 of 120 uploads failed, because only the change that adds a node marks it.
+The later change cannot mark it, because the node may have acknowledged records by then. Marking every added node would work, but each addition and each rebuilt region would then wait for its registration. That was not built.
+`TestNodesThatGetGroupsInALaterChangeAreRegistered` is the expected failure.
