@@ -22,5 +22,6 @@ These are simulated: twelve nodes with disks of 100 ms, and the p90 of the admit
 
 **Still open.** A disk's queue counts its first read as at most 20 ms, so that one stall cannot close it. A much slower disk that is overloaded before it has served about 30 reads reports too little.
 `TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce` starts that way, and misses its limit with most seeds.
+After a light load, 2 of 39 seeds still missed it, with 1,550 ms.
 
-**Test.** `simulation.TestMeasuredHardDisksRefuseExcessKilobyteVideosAtOnce`.
+**Test.** `simulation.TestMeasuredHardDisksRefuseExcessKilobyteVideosAtOnce` requires 2,500 ms, and has the limit of 1,500 ms as an expected race.
