@@ -9,7 +9,8 @@ import (
 
 // GetNodeTime returns the time on the clock of an endpoint, rounded down to seconds.
 func (c *Client) GetNodeTime(ctx context.Context) (nodeTime time.Time, err error) {
-	err = c.executeRequest(ctx, c.endpoints, request{method: http.MethodGet, path: healthPath, header: http.Header{}}, func(a *attempt) (err error) {
+	preflight := request{method: http.MethodOptions, path: healthPath} // Unlike a GET, it succeeds on a draining node.
+	err = c.executeRequest(ctx, c.endpoints, preflight, func(a *attempt) (err error) {
 		nodeTime, err = http.ParseTime(a.response.Header.Get("Date"))
 		return err
 	})

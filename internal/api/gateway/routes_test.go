@@ -5,8 +5,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/coralreel/coralreel/client"
 )
 
 func TestDelete(t *testing.T) {
@@ -23,6 +26,18 @@ func TestDelete(t *testing.T) {
 	for range 2 {
 		expectStatus(t, fixture.sendRequest("DELETE", path, nil, adminAuthorization), 204, "Content-Length: ")
 		expectProblem(t, fixture.sendRequest("GET", path, nil), 410, "deleted")
+	}
+}
+
+func TestClientReadsTheTimeOfADrainingNode(t *testing.T) {
+	fixture := startFixture(t, Options{})
+	fixture.backend.isDraining.Store(true)
+	videos, err := client.New(client.Options{Endpoints: []string{fixture.baseURL}, MaxAttempts: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if nodeTime, err := videos.GetNodeTime(t.Context()); err != nil || time.Since(nodeTime).Abs() > time.Minute {
+		t.Errorf("nodeTime=%s err=%v", nodeTime, err)
 	}
 }
 

@@ -237,9 +237,6 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 	switch incoming.Method {
 	case protocol.MethodHeartbeat:
 		return protocol.Serve(incoming, func(heartbeat protocol.Heartbeat) (protocol.HeartbeatReply, error) {
-			if c.isSuperseded.Load() { // An answer would tell a former node on this machine that it is admitted.
-				return protocol.HeartbeatReply{}, errAddressTaken
-			}
 			if heartbeat.WasRefused {
 				c.transport.RefreshLocation(incoming.Peer)
 			}

@@ -70,6 +70,19 @@ func TestHeartbeatStopsAtTheFirstRelayingController(t *testing.T) {
 	})
 }
 
+func TestHeartbeatThatNoLeaderCollectsIsNoAdmission(t *testing.T) {
+	agent := openAgent(t, membershiptest.CreateMap(t, 5))
+	for _, isRelayed := range []bool{true, false} {
+		agent.sendHeartbeat(t.Context(), functionCaller(func(rpc.Request) rpc.Response {
+			body, err := json.Marshal(protocol.HeartbeatReply{IsRelayed: isRelayed})
+			return rpc.Response{Body: body, Err: err}
+		}), nil)
+		if isAccepted := agent.fence.isHeartbeatAccepted.Load(); isAccepted != isRelayed {
+			t.Errorf("isRelayed=%t isAccepted=%t", isRelayed, isAccepted)
+		}
+	}
+}
+
 func TestResolveUsesExternalAddressesAcrossRegions(t *testing.T) {
 	agent := openAgent(t, membershiptest.CreateMap(t, 5))
 	for peer, expected := range map[string]rpc.Route{

@@ -39,7 +39,7 @@ type FenceTransport interface {
 type fenceState struct {
 	err                 atomic.Pointer[error]
 	refuser             atomic.Pointer[string] // the last peer that has refused a call since the last check, or nil
-	isHeartbeatAccepted atomic.Bool            // by any controller, in the last round
+	isHeartbeatAccepted atomic.Bool            // and relayed to the leader, in the last round
 	wasRefused          atomic.Bool            // since the last heartbeat
 	trigger             wait.Trigger
 

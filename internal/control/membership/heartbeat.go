@@ -82,14 +82,14 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 			a.logger.Debug("heartbeat failed", "controller", controller, "error", err)
 			continue
 		}
-		isAccepted = true
 		if reply.Epoch > current.Epoch {
 			select {
 			case announcements <- announcement{controller: controller, epoch: reply.Epoch}:
 			default: // A fetch is queued already; the next heartbeat announces again.
 			}
 		}
-		if reply.IsRelayed {
+		// A former controller on this machine may answer too, but no leader collects its heartbeats.
+		if isAccepted = reply.IsRelayed; isAccepted {
 			a.confirmedEpoch.Store(uint64(reply.Epoch))
 			a.isRelayed.Set(1)
 			return
