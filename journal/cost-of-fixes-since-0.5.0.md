@@ -31,3 +31,18 @@ The median latency of a PUT with 4,096 connections rose from 0.58 to 0.98 s. Tha
 The host withheld time from the slowest run of 0.5.0. Otherwise the two do not differ.
 
 The peak was not compared. At 112,000 reads a second, a busy host overloaded both: 23 to 34% of the hot reads failed with 0.5.0, and 20 to 31% with the fixes.
+
+## Real-size views in an overload, and hard disks
+
+These ran side by side on separate cores, at commit `2b8f65f3`. The host withheld much time from the first run of 0.5.0, which is the worst figure in most of its cells.
+
+| | 0.5.0 | Fixed |
+| --- | --- | --- |
+| `LOADS='100 400' bench/goodput.sh bin/coralreel real 220 --nodes-per-region 4 --set stripe.width=4`: goodput at 220 reads/s | 161, 217 and 220 | 206, 216 and 216 |
+| Goodput at 880 reads/s | 141, 161 and 210 | 232, 251 and 276 |
+| Recovery after that | 4, 7 and 8 s | 2 s |
+| `COLD_VIDEOS=900 DURATION_SECONDS=12 bench/harddisk.sh bin/coralreel 130 200`: rebuilds a second at 200 views/s | 108, 132 and 133 | 127, 135 and 140 |
+| p99 of the first 256 KiB there | 131, 150 and 184 ms | 99, 101 and 104 ms |
+
+So refusing large views later cost no goodput, and [reserving the disk's last slot again](restored-tests.md) cost no throughput that these runs show.
+At 220 reads/s, one run of each failed reads and did not recover, because that is the peak of the one core.

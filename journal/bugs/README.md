@@ -24,13 +24,15 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## Reads, caches and overload
 
-- [Open: a holder that answers other calls is hedged late](reads/answering-holder-is-hedged-late.md)
+- [A holder that answered other calls was hedged late](reads/answering-holder-is-hedged-late.md)
 - [The cache expired chunks that were seconds old](reads/cache-expired-new-chunks.md)
 - [The start of a view had no deadline if its first chunk was cached](reads/cached-start-had-no-deadline.md)
 - [A failed reload emptied the replica table](reads/emptied-replica-table.md)
+- [A fetch that outlasted the deletion log served and cached a deleted video](reads/fetch-outlasted-deletion-log.md)
 - [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
 - [Hot reads queued behind cold reads, and behind other clients](reads/hot-reads-behind-cold-ones.md)
 - [Indexes counted as requests in progress, so a node refused for good](reads/indexes-used-memory-allowance.md)
+- [Large views got `503` while cores were idle](reads/large-views-refused-below-saturation.md)
 - [Open: starved nodes stay congested after the load has ended](reads/lasting-congestion.md)
 - [`HEAD`, `upload --resume` and a repeated `export` missed damage that no node had noticed](reads/latent-damage-confirmed.md)
 - [A low `GOMEMLIMIT` did not keep a node within its container](reads/low-gomemlimit-refused-nothing.md)
@@ -38,13 +40,16 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A node index from a newer map crashed a candidate](reads/node-index-from-newer-map.md)
 - [Latency and connections at scale: not fixed](reads/open-latency-at-scale.md)
 - [An overload fails hot reads (open)](reads/overload-fails-hot-reads.md)
+- [A panic in a fetch ended the node](reads/panic-in-fetch-ended-node.md)
 - [A recovered panic would have blocked a chunk until a restart](reads/panic-leaked-flight-and-window.md)
 - [A small cold read waited for a resolver that had just missed its vote](reads/paused-arbiter-was-elected.md)
 - [One short pause made many later ranges fetch a spare remote shard](reads/recovered-holder-was-hedged.md)
 - [On a full link, a hedge admitted the views that their resolver had refused](reads/refused-start-admitted-by-hedge.md)
 - [A returning region fetched a video twice](reads/returning-region-fetches-twice.md)
+- [A rotating resolver did not know that hard disks were saturated](reads/rotating-resolver-missed-disk-backlog.md)
 - [One failed sample ended the scheduling monitor](reads/scheduling-monitor-ended.md)
 - [A late candidate made a burst rebuild a video twice](reads/second-resolver.md)
+- [A node that was short of memory or connections refused hot views](reads/shortage-refused-hot-views.md)
 - [A gateway waited for a silent parent in a fan-out tree](reads/silent-parent.md)
 - [A silent holder cost a large range four round trips](reads/silent-shard-holder.md)
 - [Two slow disks failed the reads of a video with four healthy replicas](reads/slow-local-replicas.md)
@@ -72,6 +77,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Reads outlived their clients](http/reads-outlived-their-clients.md)
 - [At the connection limit, the `503` could precede its request](http/refusal-before-request.md)
 - [A refused upload was reset if its client paused](http/refused-upload-reset.md)
+- [A node that started in an isolated region passed `/healthz/regions`](http/restarted-node-reported-regions.md)
 - [Paused players kept evicted huge pages in memory](http/sendfile-pinned-huge-pages.md)
 - [The TLS handshake refused HTTP/1.0](http/tls-refused-http10.md)
 - [A trailer with a bare LF was accepted](http/trailer-bare-lf.md)
@@ -86,6 +92,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A full disk confirmed a refusal although it held the replica](uploads/full-disk-confirmed-refusal.md)
 - [On full links an upload crossed regions three times](uploads/full-link-resent-uploads.md)
 - [The fsync of a large upload counted as a stalled disk](uploads/large-upload-counted-as-stall.md)
+- [An upload above 32 MiB did not start again if a target died at its seal](uploads/large-upload-lost-target-at-seal.md)
 - [An upload above 32 MiB did not start again in another group](uploads/large-upload-not-restarted.md)
 - [An upload failed late when disks had just stalled](uploads/late-refusal-in-repeated-stall.md)
 - [An upload's refusal took minutes](uploads/late-upload-refusal.md)
@@ -94,6 +101,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A refusal after a cut took up to 5.5 s](uploads/refusal-waited-for-reconnection.md)
 - [An upload was refused although no node had its tombstone](uploads/refusal-without-tombstone.md)
 - [A refused or abandoned upload stayed published](uploads/refused-upload-stayed-published.md)
+- [A restarted upload avoided nodes whose disks had recovered](uploads/restart-avoided-recovered-nodes.md)
 - [An upload that restarted twice stalled](uploads/second-restart-stalled-upload.md)
 - [A second wait for a tombstone delayed a refusal beyond 5 s](uploads/second-tombstone-wait-delayed-refusal.md)
 - [Uploads failed although the cluster could store them](uploads/uploads-failed-although-storable.md)
@@ -101,6 +109,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Deletion and erasure
 
 - [Separate faults emptied every cache](deletion/audit-adds-up-separate-faults.md)
+- [Open: bulk deletes at a high concurrency delay cold reads](deletion/bulk-deletes-delay-reads.md)
+- [A confirmation failed at a change of the map](deletion/confirmation-failed-at-map-change.md)
 - [A corrupt last tombstone passed for a torn tail](deletion/corrupt-last-tombstone-passed-for-torn-tail.md)
 - [A flood of deletions never ended](deletion/endless-deletion-flood.md)
 - [Evicted records returned beside their tombstones](deletion/evicted-records-returned.md)
@@ -108,7 +118,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A full copy-on-write volume erased nothing](deletion/full-btrfs-erased-nothing.md)
 - [Bulk deletes beside a full node became slow](deletion/full-node-slows-bulk-deletes.md)
 - [Holders served deleted videos after a long cut](deletion/holders-served-deletions-of-gap.md)
-- [Intact or new nodes count as unsynced, so one dead machine blocks their groups (open)](deletion/intact-nodes-count-as-unsynced.md)
+- [Intact or new nodes counted as unsynced, so one dead machine blocked their groups](deletion/intact-nodes-count-as-unsynced.md)
 - [An interrupted scan kept the bytes of a deleted video](deletion/interrupted-scan-kept-deleted-bytes.md)
 - [A node that started in an isolated region kept deleted videos](deletion/isolated-start-kept-deleted-videos.md)
 - [A lost drop kept the bytes of a deleted video](deletion/lost-drop-kept-deleted-bytes.md)
@@ -141,12 +151,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A corrupt record header discarded a node's pins](tiering/corrupt-header-discards-pins.md)
 - [A delayed pin outlived a later demotion](tiering/delayed-pin-outlives-demotion.md)
 - [A delayed `promote` overrode a later request](tiering/delayed-promotion-overrode-later-request.md)
-- [Open: `demote` keeps failing while one holder has no space for a commit marker](tiering/demote-fails-beside-full-node.md)
+- [`demote` kept failing while one holder had no space for a commit marker](tiering/demote-fails-beside-full-node.md)
+- [`demote` ignored the previous holder of a moving slot](tiering/demote-ignored-previous-holders.md)
 - [`demote` left a replica on a holder that had recovered](tiering/demote-skipped-recovered-holder.md)
 - [An interrupted `demote` ended the pins of a later `promote`](tiering/demotion-ended-later-pin.md)
 - [A pause of 0.3 s made a demotion send a fragment across regions](tiering/demotion-omitted-paused-holder.md)
 - [`demote` and `import` ignored `pause-demotion`](tiering/demotion-while-paused.md)
 - [`coralreel_demotions_total` counted videos twice](tiering/demotions-counted-twice.md)
+- [After an eviction, each pull transferred nearly all pin records](tiering/eviction-kept-digests-apart.md)
 - [`demote` released the replicas, and then failed as unsafe](tiering/failed-demote-released-replicas.md)
 - [A full heat table ignored views in slices](tiering/full-heat-table-ignored-slices.md)
 - [`demote --keep-pins` failed for videos that release 0.4.0 had pinned](tiering/keep-pins-failed-during-upgrade.md)
@@ -155,11 +167,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The replica of a late target outlived a demotion](tiering/late-replica-outlived-demotion.md)
 - [Pins and heat were lost, and `demote` could leave a pin](tiering/lost-pins-and-heat.md)
 - [A holder that missed a `demote` kept its new replica](tiering/missed-forced-demotion.md)
-- [Open: during an upgrade, an acknowledged `promote` can lose a pinned replica beside a full machine](tiering/mixed-promote-loses-pinned-replica.md)
+- [During an upgrade, an acknowledged `promote` lost a pinned replica beside a full machine](tiering/mixed-promote-loses-pinned-replica.md)
 - [One version orders `promote` and `demote`](tiering/pin-versions.md)
 - [A holder released a pinned replica after a failed handoff](tiering/pinned-replica-released-after-failed-handoff.md)
 - [`promote` failed with one faulty disk, or when a slot moved](tiering/promote-failed-after-one-refusal.md)
-- [Open: a `promote` whose write meets a newly stalled disk takes a minute](tiering/promote-waits-for-stalled-write.md)
+- [A `promote` whose write met a newly stalled disk took a minute](tiering/promote-waits-for-stalled-write.md)
 - [A promotion of many videos reported healthy nodes as unreachable](tiering/promotion-of-many-videos.md)
 - [Releases came later than the idle timeout](tiering/release-after-idle-timeout.md)
 - [`demote` waited for a stalled disk, and failed after its releases](tiering/release-on-stalled-disk.md)
@@ -168,6 +180,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A disk that returned kept the replicas of demoted videos](tiering/returned-disk-kept-demoted-replicas.md)
 - [The stored pins broke a rollback to 0.3.0](tiering/rollback-restores-ended-pin.md)
 - [A slot move or a running promotion undid an acknowledged `demote`](tiering/slot-move-undid-demotion.md)
+- [Open: two failed machines stop the demotion of their shared groups](tiering/two-failures-stop-demotion.md)
 - [An upgrade let an earlier `demote` end a pin](tiering/upgrade-ended-later-pin.md)
 - [An upgrade replaces a pin by an earlier, shorter one](tiering/upgrade-restores-shorter-pin.md)
 - [Open: an upgrade undoes a `demote`](tiering/upgrade-undoes-demotion.md)
@@ -179,22 +192,26 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
 - [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
 - [A full disk of small videos stayed full after their deletion](storage/full-disk-never-reclaimed.md)
+- [Deletes of small videos used up the reserve, and were then refused](storage/full-disk-refused-deletes.md)
 - [A grown file system stayed full, and a late disk stayed failed](storage/grown-or-late-disk.md)
+- [The index was never merged again after a merge had lacked space](storage/index-merges-never-resumed.md)
 - [A hung disk blocked a drain, and a stalled one the rebuild on other disks](storage/index-reads-outlasted-volume.md)
 - [An intact log counted as truncated](storage/intact-log-counted-as-truncated.md)
 - [A signal could fail a volume, and a start could shrink the ballast](storage/interrupted-system-calls.md)
-- [After a crash, a hard disk stays out of service for one seek per video (open)](storage/late-join-reads-library.md)
+- [After a crash, a hard disk stayed out of service for one seek per video](storage/late-join-reads-library.md)
 - [A loss during the start was not reported](storage/loss-during-start-dropped.md)
 - [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)
 - [One disk at two paths erased itself](storage/one-disk-at-two-paths.md)
 - [Reclamation fell behind writes](storage/reclamation-fell-behind-writes.md)
 - [A node with full disks could not start with `--replace`](storage/replace-on-full-disk.md)
+- [A replay could start inside a void record](storage/replay-started-inside-void.md)
 - [A restart during an index rebuild left the node unsynchronized](storage/restart-during-index-rebuild.md)
 - [A restored node trusted an index that its files did not match](storage/restored-index.md)
+- [One delete during a stall made the next start scan every index](storage/scan-after-unlogged-drop.md)
 - [A shortage failed volumes until a restart](storage/shortage-failed-volumes.md)
 - [A frozen or slow volume blocked its node's start](storage/slow-volume-blocked-start.md)
 - [Stalled disks could exceed the thread limit](storage/stalled-disks-exceed-thread-limit.md)
-- [Open: a node that starts during the restore of a segment keeps deleted bytes in it](storage/start-during-restore.md)
+- [A node that started during the restore of a segment kept deleted bytes in it](storage/start-during-restore.md)
 - [A start read the index once per replica](storage/start-read-index-per-replica.md)
 - [Crashes and full disks discarded a node's state](storage/state-copies-apart.md)
 - [A stopped index used a whole core](storage/stopped-index-used-a-core.md)
@@ -215,6 +232,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Listings trusted nodes that were still being repaired](repair/listing-trusted-unrepaired-nodes.md)
 - [Promoted replicas moved without the repair rate's limit](repair/promoted-replicas-ignore-repair-rate.md)
 - [One rebuilt disk kept a copied cluster from serving](repair/rebuilt-disk-blocked-copies.md)
+- [A receiver exceeded the repair rate](repair/receiver-exceeded-repair-rate.md)
 - [A move dropped a replica before its new holder had one](repair/replica-dropped-without-copy.md)
 - [Verification read the page cache](repair/scrub-read-page-cache.md)
 - [The scrubber skipped the headers of replicas](repair/scrub-skipped-replica-headers.md)
@@ -230,8 +248,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Drained nodes that were switched off counted as a mass failure](membership/drained-nodes-blocked-mark-downs.md)
 - [Drains that never ended](membership/drains-that-never-end.md)
 - [The former process of a moved node destroyed redundancy](membership/former-process-kept-its-standing.md)
-- [A move waits for a receiver that has become full (open)](membership/full-receiver.md)
+- [A former process that regained its address counted as synced](membership/former-process-regained-address.md)
+- [The former processes of one machine admitted each other](membership/former-processes-admitted-each-other.md)
+- [A move waited for a receiver that had become full](membership/full-receiver.md)
 - [A small growth step left the old nodes full](membership/growth-left-new-nodes-empty.md)
+- [The nodes of other cells kept writing to a replaced machine](membership/idle-connection-led-to-former-process.md)
 - [Full disks kept a node from following the map](membership/map-on-full-disks.md)
 - [A cell's merge was accepted although it could not fit](membership/merge-check-undercounted-space.md)
 - [A move ended before its new holder had saved its state](membership/move-ended-with-unsaved-state.md)
@@ -250,11 +271,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Slots did not return to a node whose disk had recovered](membership/slots-did-not-return.md)
 - [Rebalancing took over 100 plans](membership/slow-rebalancing.md)
 - [Growth and the Dead region runbook did not work as written](membership/small-cluster-growth-formed-no-cell.md)
+- [With a region down, writes fail until an added node runs (open)](membership/unstarted-node-takes-candidate-slots.md)
 
 ## Controllers
 
 - [A clone of a running controller resumed as the same etcd member](controllers/controller-clone-resumes.md)
 - [One controller's full or stalled disk blocked membership changes](controllers/controller-could-not-install-map.md)
+- [A copied controller shared its vote with its original](controllers/copied-controller-shared-its-vote.md)
 - [A controller with a damaged database panicked at every start](controllers/damaged-controller-database.md)
 - [A controller that dialed etcd accepted a node's certificate](controllers/etcd-dial-accepted-any-certificate.md)
 - [etcd's fatal errors were not logged, and two of its failures were permanent](controllers/etcd-failures-were-silent-or-permanent.md)
@@ -262,9 +285,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A hung leader committed a failed change after a later one](controllers/late-change-overrode-later-one.md)
 - [A controller that hung during a recovery later reverted the map](controllers/late-recovery-reverted-map.md)
 - [A mark-down started the moves of a drain during a region's outage](controllers/mark-down-started-voluntary-moves.md)
+- [A recovery soon after a power loss ended its founder](controllers/recovery-ended-its-founder.md)
 - [`remove-controller` left a minority of the controllers running](controllers/removal-left-a-minority.md)
 - [A replaced controller evicted its replacement](controllers/replaced-controller-returned.md)
 - [A controller in a restart loop blocked mark-downs and removals](controllers/restarting-controller-blocked-repair.md)
+- [With two lost controllers, the runbook that moves the first never returned](controllers/runbook-waited-for-second-lost-controller.md)
 - [A former leader with a stalled disk kept claiming to lead](controllers/stalled-leader-claimed-quorum.md)
 - [A cell that never started blocked every change](controllers/unstarted-cell-blocked-changes.md)
 
@@ -289,7 +314,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A moving slot's duplicates hid missing fragments](status/moving-slot-duplicates.md)
 - [A node of the old release said that every member ran the new one](status/old-node-reported-upgrade-complete.md)
 - [The status advised replacing a disk that was still opening](status/opening-disk-reported-as-failed.md)
-- [A node that pauses during a status delays it by more than 3 s](status/pause-during-status.md)
+- [A node that paused during a status delayed it by more than 3 s](status/pause-during-status.md)
 - [Stopping a listed machine ended uploads or demotions](status/safe-to-stop-ignored-writes.md)
 - [The repair queue counted deleted videos](status/stale-repair-queue.md)
 - [The status's bound omitted videos of holders under repair](status/status-bound-omitted-videos.md)
@@ -299,7 +324,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The status omitted the controllers' disks](status/status-omitted-controller-disks.md)
 - [The status omitted the videos of a stopped last holder](status/status-omitted-videos-of-stopped-holder.md)
 - [The status waited twice for a paused node](status/status-waits-twice.md)
-- [Open: `status` calls every machine safe to stop beside a full one](status/stop-set-beside-full-node.md)
+- [`status` called every machine safe to stop beside a full one](status/stop-set-beside-full-node.md)
 - [Traffic hid a missing replica](status/traffic-hides-missing-replica.md)
 - [Fragments of uncommitted stripes hid missing ones](status/uncommitted-fragments.md)
 - [A promotion in an isolated region blamed stalled disks](status/unreachable-node-reported-as-stalled.md)
@@ -320,6 +345,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A listing failed when a slot moved](export/listing-failed-at-map-change.md)
 - [Open: a refused import can leave its video at risk](export/refused-import-stays-at-risk.md)
 - [A retried or resumed import skipped its demotion](export/retried-import-stayed-hot.md)
+- [An export on a machine with a slow clock restored older S3 names](export/s3-time-used-the-exporters-clock.md)
 - [One stray file stopped an import](export/stray-file-stopped-import.md)
 - [Any 503 passed for the same cluster key](export/unavailable-passed-for-same-key.md)
 - [An export without a collection pause was complete, but lacked extents](export/unpaused-export-lacked-extents.md)
@@ -349,14 +375,18 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## nginx and HAProxy
 
+- [HAProxy's health checks of 800 nodes](proxies/haproxy-checks-of-a-large-region.md)
 - [HAProxy held deletes on a hung node](proxies/haproxy-held-deletes-on-hung-node.md)
+- [HAProxy held uploads on a hung node](proxies/haproxy-held-uploads-on-hung-node.md)
 - [Hot reads through HAProxy wait 500 ms for a hung node](proxies/haproxy-hot-latency.md)
 - [Behind HAProxy, a browser accepted a truncated video](proxies/haproxy-http2-hid-truncation.md)
 - [Behind HAProxy, a verification outlives its client](proxies/haproxy-keeps-abandoned-verification.md)
 - [HAProxy kept an abandoned verification in an isolated region](proxies/haproxy-kept-verification-in-isolated-region.md)
+- [HAProxy repeated slow reads in a distant region](proxies/haproxy-repeated-distant-slow-reads.md)
 - [HAProxy repeated slow reads of nodes that answered everything](proxies/haproxy-repeated-slow-reads.md)
 - [nginx's cache after a power loss](proxies/nginx-cache-after-power-loss.md)
 - [nginx delayed a range, and never renewed a date](proxies/nginx-cache-fill.md)
+- [A stall of 200 ms made nginx late for tens of seconds](proxies/nginx-collapsed-after-a-stall.md)
 - [nginx failed beyond 128 viewers per worker](proxies/nginx-connection-limit.md)
 - [nginx dropped the declaration of a partial upload](proxies/nginx-dropped-part-declaration.md)
 - [nginx served a manifest as its video](proxies/nginx-manifest-as-video.md)
@@ -367,6 +397,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Half of a video's private URLs reached another node](proxies/private-url-routed-elsewhere.md)
 - [The proxies kept using a draining node](proxies/proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies/proxies-hung-nodes.md)
+- [A reload of HAProxy marked failed nodes as up](proxies/reload-marked-failed-nodes-up.md)
 - [A reload of a proxy truncates paused reads](proxies/reload-truncates-paused-reads.md)
 - [The runbooks let an isolated region refill nginx's cache after a takedown](proxies/takedown-behind-isolated-nginx.md)
 
@@ -414,9 +445,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Collection deleted what a database from `rebuild --until` needed](s3-index/collection-outran-rebuilt-copy.md)
 - [An acknowledged object got 404 after a PostgreSQL process had crashed](s3-index/crash-recovery-kept-identity.md)
 - [A flipped bit in the database gave wrong bytes](s3-index/damaged-row-was-served.md)
-- [Open: two copies of an index of release 0.5.0 can both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)
+- [Two copies of an index of release 0.5.0 could both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)
 - [`fsck` reported a gap in a complete journal](s3-index/fsck-false-gap.md)
+- [fsck stalled the writes of a SQLite gateway](s3-index/fsck-held-sqlites-write-lock.md)
 - [`fsck` deleted what a concurrent `rebuild --keep-branch` needed](s3-index/fsck-outran-kept-branch.md)
+- [One fsck under a fast clock blocked S3 uploads for days](s3-index/fsck-under-a-fast-clock-blocked-uploads.md)
 - [A full cluster never collected the garbage that filled it](s3-index/full-cluster-stopped-collection.md)
 - [A full database disk made the writer upload journal videos without limit](s3-index/full-database-leaked-journal-videos.md)
 - [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)
