@@ -97,6 +97,7 @@ type node struct {
 	process         *process        // Nil while the node is stopped.
 	isPoweredOff    bool            // Connections to the stopped node time out instead of being refused.
 	isMapStale      bool            // The node misses the controllers' updates, and learns maps from peers only.
+	isUnmounted     bool            // The node lacks some volumes until mountVolumes.
 	hasFailed       bool            // The node has been marked down, or has lost records.
 
 	refusesValues    atomic.Bool  // SetValue fails with blobstore.ErrFull.

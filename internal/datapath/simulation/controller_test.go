@@ -182,6 +182,7 @@ func (cluster *cluster) publishMapLocked(next *clustermap.Map) {
 		}
 		cluster.nodes[index].hasFailed = cluster.nodes[index].hasFailed || member.State == clustermap.StateDown
 	}
+	cluster.markUnmountedSourcesLocked()
 	cluster.events = append(cluster.events, event{elapsed: time.Since(cluster.startedAt), publishedMap: next})
 	cluster.checkAllVideosLocked()
 }

@@ -27,17 +27,30 @@ func (cluster *cluster) restartWithoutVolumes(targets []*node, volumeIndexes ...
 		cluster.stopNodesLocked(true, targets)
 		for _, target := range targets {
 			cluster.traceLocked(nil, "%s: unmount %v", target.name, volumeIndexes)
-			target.hasFailed = true // As with a failed disk or a mark-down, a move may end without these records.
+			target.isUnmounted = true
 			target.disk.UnmountVolumes(volumeIndexes...)
 		}
+		cluster.markUnmountedSourcesLocked()
 	})
 	cluster.startNodes(targets...)
+}
+
+// markUnmountedSourcesLocked counts a node as failed if a slot moves away from it while it lacks a volume. As with a
+// failed disk, that move may end without the volume's records.
+func (cluster *cluster) markUnmountedSourcesLocked() {
+	for _, member := range cluster.nodes {
+		isSource := func(group clustermap.Group) bool {
+			return slices.ContainsFunc(group.Slots, func(slot clustermap.Slot) bool { return slot.Previous == member.index })
+		}
+		member.hasFailed = member.hasFailed || member.isUnmounted && slices.ContainsFunc(cluster.currentMap.Groups, isSource)
+	}
 }
 
 func (cluster *cluster) mountVolumes(targets ...*node) {
 	for _, target := range targets {
 		var notify func()
 		cluster.withLock(func() {
+			target.isUnmounted = false
 			if target.disk.MountVolumes() {
 				cluster.traceLocked(nil, "%s: mount", target.name)
 				cluster.counts["late mount"]++

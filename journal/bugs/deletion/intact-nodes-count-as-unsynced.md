@@ -11,7 +11,7 @@
 
 **Cost.** A node that is added with new groups stores nothing until the controllers have its first heartbeat. The map has two more fields, which need format version 3.
 
-**Found by the new random faults.** One of 250 seeds ended a move while its previous holder had a replica on an unmounted disk. That is the rule for a failed disk, so the oracle now counts the unmounted one as a fault too.
+**Found by the new random faults.** One of 250 seeds ended a move while its previous holder had a replica on an unmounted disk. That is the rule for a failed disk, so the oracle now counts the unmounted one as a fault too, but only while a slot moves away from its node.
 
 **Tests.** `TestValuesReturnWithIntactVolumeThatIsMountedLate`, `TestGroupServesAfterLateMountsWithOneMachineDown`, `TestNewGroupServesWhileOneAddedNodeNeverStarts` and `TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown`.
 For safety: `TestValuesDoNotReturnWithVolumeThatHasServedAlone`, `TestReplacedNodesOfNewGroupDoNotPassForNew`, `TestUnregisteredNodeAcknowledgesNoRecord` and `TestSeedsWithLateMountsAndNewGroups`.
