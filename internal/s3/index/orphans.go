@@ -97,7 +97,7 @@ func (c *consistencyCheck) deleteOrphans(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if until := current.getPauseEnd(); until.After(time.Now()) {
+		if until := current.getPauseEnd(); until.After(c.startedAt) {
 			return fmt.Errorf("delete orphans: collection is paused: until=%s", until.UTC().Format(time.RFC3339))
 		}
 		undeletedIDs, err := c.deleteVideos(ctx, orphanIDs)

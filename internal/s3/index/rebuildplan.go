@@ -199,7 +199,7 @@ func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 		err = cmp.Or(err, p.checkEnd(videos, ends, branch))
 		if err == nil {
 			_, hasOwnerMarker := p.markers[ends.states[branch.BatchID].OwnerMarkerID]
-			p.isExact = hasOwnerMarker && p.options.Until.IsZero() && p.options.KeptBranch == ""
+			p.isExact = (hasOwnerMarker || p.hasOnlyVersion2Markers()) && p.options.Until.IsZero() && p.options.KeptBranch == ""
 			p.state = p.buildState(branch)
 			return nil
 		}
@@ -260,8 +260,7 @@ func (p *rebuildPlan) buildState(last journal.Branch) headState {
 		switch header := p.markers[markerID]; {
 		case header.Kind == journal.KindTiebreaker:
 			tiebreakerIDs[header.Epoch] = append(tiebreakerIDs[header.Epoch], markerID)
-		// A batch of release 0.5.0 deletes the oldest of three markers, and then confirms the other two.
-		case header.Kind == journal.KindOwnerMarker || p.hasVersion2End() && header.Sequence > p.ends.branches[0].Sequence-markerCount:
+		case header.Kind == journal.KindOwnerMarker || p.isVersion2SpareMarker(header):
 			state.OwnerMarkerIDs = append(state.OwnerMarkerIDs, markerID)
 		default:
 			state.MarkerIDs = append(state.MarkerIDs, markerID)

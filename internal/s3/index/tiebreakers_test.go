@@ -83,6 +83,31 @@ func TestRebuiltDatabaseAndBatchOfFormerReleaseDoNotBothSucceed(t *testing.T) {
 	})
 }
 
+// The first takeover after the upgrade has replaced the markers, but has not yet stored its first segment.
+func TestRebuildDuringTheFirstTakeoverKeepsTheRolesOfItsMarkers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		s := restoreSchema1Index(t, createSQLitePath)
+		production := s.buildCommandFixture(t).promoteCopy(dumpTables(t, s.migrateDatabase(t)))
+		w := newWriter(production.Index)
+		current, err := readHead(t.Context(), production.database)
+		requireSuccess(t, err)
+		_, err = w.claimLease(t.Context(), current.lease)
+		requireSuccess(t, err)
+		requireSuccess(t, w.takeOverIndex(t.Context()))
+		rebuilt, err := readHead(t.Context(), s.rebuildDatabase(t))
+		requireSuccess(t, err)
+		requireEqual(t, "markerIDs", rebuilt.MarkerIDs, w.state.MarkerIDs)
+		requireEqual(t, "ownerMarkerIDs", rebuilt.OwnerMarkerIDs, w.state.OwnerMarkerIDs)
+		requireEqual(t, "awaitsJournaledRebuild", rebuilt.awaitsJournaledRebuild(), true)
+	})
+}
+
+func TestRebuildFromTheFormerReleaseCollectsBeforeItsTakeover(t *testing.T) {
+	rebuilt, err := readHead(t.Context(), restoreSchema1Index(t, createSQLitePath).rebuildDatabase(t))
+	requireSuccess(t, err)
+	requireEqual(t, "awaitsJournaledRebuild", rebuilt.awaitsJournaledRebuild(), false)
+}
+
 // formerReleaseStore is a cluster of release 0.5.0.
 type formerReleaseStore struct{ Store }
 

@@ -7,6 +7,7 @@ Its twin: a rebuild from the journal of 0.5.0 had no owner marker, so its takeov
 
 **Fix.** A tiebreaker needs no bytes, only an ID whose tombstone can be written. A node derives 24 such IDs from the ID of a marker, the same in every call. The migration and the rebuild store them as the tiebreakers.
 The rebuild also treats the two newer markers as owner markers, as the migration does.
+At first it did so for the markers of an unfinished first takeover too, and then confirmed none that a batch deletes. An independent test lost a write that way in 4 of 18 attempts.
 
 **What failed.**
 
@@ -19,4 +20,4 @@ The rebuild also treats the two newer markers as owner markers, as the migration
 
 **Cost.** One more endpoint, `POST /v1/videos/{id}/derived-ids`, and 72 tombstones once. The nodes must be upgraded before the gateway, which otherwise refuses to start and changes nothing.
 
-**Tests.** `TestFirstTakeoversAfterTheUpgradeDoNotBothSucceed`, `TestRebuiltDatabaseAndBatchOfFormerReleaseDoNotBothSucceed`, `TestMigrationBeforeTheUpgradeOfTheNodesChangesNothing`.
+**Tests.** `TestRebuildDuringTheFirstTakeoverKeepsTheRolesOfItsMarkers`, `TestFirstTakeoversAfterTheUpgradeDoNotBothSucceed`, `TestRebuiltDatabaseAndBatchOfFormerReleaseDoNotBothSucceed`, `TestMigrationBeforeTheUpgradeOfTheNodesChangesNothing`.
