@@ -5,6 +5,7 @@ package deploy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -59,6 +61,53 @@ func checkAbandonedVerification(t *testing.T, regionsStatus int) {
 	if wait.Sleep(nodeContext, time.Minute) {
 		t.Error("the node's request is open a minute after its client has closed")
 	}
+}
+
+// checkAbandonedUpload closes a client whose whole upload has reached a node. It returns an error if the node's request
+// is still open after timeout.
+func checkAbandonedUpload(t *testing.T, startProxy func(proxySite, ...string) string, timeout time.Duration) error {
+	var checkCount atomic.Int64
+	clientContext, cancelClient := context.WithTimeout(t.Context(), time.Minute)
+	defer cancelClient()
+	nodeContext, cancelNode := context.WithCancel(t.Context())
+	defer cancelNode()
+	var isReceived atomic.Bool
+	proxyURL := startProxy(newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost {
+			checkCount.Add(1)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		isReceived.Store(string(body) == "video")
+		context.AfterFunc(request.Context(), cancelNode)
+		cancelClient()
+		<-nodeContext.Done()
+	}))
+	waitUntilAtLeast(t, &checkCount, 30)
+	request, err := http.NewRequestWithContext(clientContext, http.MethodPost, proxyURL+"/v1/videos", strings.NewReader("video"))
+	testcluster.Require(t, err)
+	if response, err := http.DefaultClient.Do(request); err == nil {
+		_ = response.Body.Close()
+		t.Fatalf("status=%d, expected no response", response.StatusCode)
+	} else if !errors.Is(err, context.Canceled) || !isReceived.Load() {
+		t.Fatalf("isReceived=%t err=%v, expected a cancellation after the whole body", isReceived.Load(), err)
+	}
+	if wait.Sleep(nodeContext, timeout) {
+		return fmt.Errorf("the node's request is open timeout=%s after its client has closed", timeout)
+	}
+	return nil
+}
+
+// See journal/bugs/proxies/proxies-published-abandoned-upload.md.
+func TestNginxEndsAnUploadWhenItsClientCloses(t *testing.T) {
+	t.Parallel()
+	testcluster.Require(t, checkAbandonedUpload(t, proxySite.startPlainNginx, time.Minute))
+}
+
+// HAProxy cannot tell a close from a half-close, which the next test requires it to ignore.
+func TestHAProxyEndsAnUploadWhenItsClientCloses(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkAbandonedUpload(t, proxySite.startPlainHAProxy, 5*time.Second))
 }
 
 func TestHAProxyAnswersOtherRequestsAfterAHalfClose(t *testing.T) {
