@@ -24,7 +24,8 @@ func TestHAProxyLimitsTheHandshakesOfHealthChecks(t *testing.T) {
 		}
 	}, func(string, http.ResponseWriter, *http.Request) {})
 	startTime := time.Now()
-	site.startHAProxy(" ssl crt", " #", "verify required", "verify none #")
+	// Two threads can each take a server's last connection, because HAProxy 2.6 checks maxconn without a lock.
+	site.startHAProxy(" ssl crt", " #", "verify required", "verify none #", "user haproxy\n    group haproxy", "nbthread 1")
 	waitUntilAtLeast(t, &handshakeCount, 3)
 	if duration := time.Since(startTime); duration < connectTimeout {
 		t.Errorf("a third handshake began after duration=%s, beside two others", duration)

@@ -33,11 +33,13 @@ func waitUntilRouted(t *testing.T, proxyURL string) {
 func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 	t.Parallel()
 	const viewerCount = 100
+	sentHeaders := make(chan struct{}, 4*viewerCount)
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Node-Name", nodeName)
 		if request.URL.RawQuery == "paused" {
 			writer.Header().Set("Content-Length", "1")
 			_ = http.NewResponseController(writer).Flush()
+			sentHeaders <- struct{}{}
 			<-t.Context().Done()
 		}
 	}).withMockRoutes()
@@ -54,6 +56,11 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 				nodeNames <- response.Header.Get("Node-Name")
 				<-t.Context().Done()
 			}()
+			// On a busy machine, reads that overlap would skip the routed node as late, and never overload it.
+			select {
+			case <-sentHeaders:
+			case <-time.After(time.Second):
+			}
 			time.Sleep(20 * time.Millisecond) // A higher rate would spread the reads too.
 		}
 		transferCounts := map[string]int{}
