@@ -13,3 +13,6 @@ func (m *Member) RaiseSpaceAlarm(ctx context.Context) error {
 	})
 	return err
 }
+
+// StopServer does what etcd does when its member is removed.
+func (m *Member) StopServer() { m.server.HardStop() }

@@ -137,3 +137,15 @@ func TestMemberThatIsNotAtItsPeerURLDoesNotVote(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestReadFailsOnceEtcdHasStoppedItself(t *testing.T) {
+	_, bootstrap, options := provisionMember(t)
+	member, err := etcdmember.Bootstrap(options, "test", bootstrap.Controllers[:1])
+	requireSuccess(t, err)
+	stopAtEnd(t, member)
+	commitNextEpoch(t, member, bootstrap)
+	member.StopServer()
+	if _, err := member.ReadNewerMap(t.Context(), 0); err == nil {
+		t.Error("a read of the closed database has succeeded")
+	}
+}

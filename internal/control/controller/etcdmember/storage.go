@@ -24,6 +24,8 @@ const (
 // ErrConflict reports that the stored map is not the one that a change was based on.
 var ErrConflict = errors.New("the cluster map changed concurrently")
 
+var errStopped = errors.New("etcd has stopped")
+
 // ReadEpoch returns the epoch of the last committed map, or 0 before the first. It needs a quorum.
 // An election fails the reads in progress, so it retries until ctx ends, which must have a deadline.
 func (m *Member) ReadEpoch(ctx context.Context) (clustermap.Epoch, error) {
@@ -42,8 +44,30 @@ func (m *Member) ReadEpoch(ctx context.Context) (clustermap.Epoch, error) {
 	}
 }
 
+// getKey reads on a goroutine for which etcd's stop waits. A member stops itself when it is removed, and a read that meets
+// its closed database panics.
+func (m *Member) getKey(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		response *clientv3.GetResponse
+		err      error
+	}
+	results := make(chan result, 1)
+	m.server.GoAttach(func() {
+		response, err := m.client.Get(ctx, key, options...)
+		results <- result{response, err}
+	})
+	select {
+	case read := <-results:
+		return read.response, read.err
+	case <-m.server.StoppingNotify():
+		return nil, errStopped
+	}
+}
+
 func (m *Member) readEpoch(ctx context.Context, options ...clientv3.OpOption) (clustermap.Epoch, error) {
-	response, err := m.client.Get(ctx, epochKey, options...)
+	response, err := m.getKey(ctx, epochKey, options...)
 	if err != nil {
 		return 0, fmt.Errorf("read the map epoch from etcd: %w", err)
 	}
@@ -60,7 +84,7 @@ func (m *Member) ReadNewerMap(ctx context.Context, knownEpoch clustermap.Epoch) 
 	if epoch, err := m.readEpoch(ctx, clientv3.WithSerializable()); err != nil || epoch <= knownEpoch {
 		return nil, err
 	}
-	response, err := m.client.Get(ctx, mapKey, clientv3.WithSerializable())
+	response, err := m.getKey(ctx, mapKey, clientv3.WithSerializable())
 	if err != nil {
 		return nil, fmt.Errorf("read the map from etcd: %w", err)
 	}
