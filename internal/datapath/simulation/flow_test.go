@@ -120,10 +120,21 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 			for _, cold := range colds[16:] {
 				requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
 			}
-			// After two late reads the resolver no longer counts on the holder.
-			for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 130 * time.Millisecond} {
+			// After two late reads the resolver no longer counts on the holder, for 10 s. One of them may be among the reads
+			// above, and it then skips the holder in the second of these, and tries it again in the third.
+			var latencies []time.Duration
+			for range 3 {
 				time.Sleep(2 * rebuild.RetentionPeriod)
-				requireReadWithin(cluster, gateway, colds[1], limit)
+				startedAt := time.Now()
+				requireReadWithin(cluster, gateway, colds[1], 300*time.Millisecond)
+				latencies = append(latencies, time.Since(startedAt))
+			}
+			skippingIndex := 2
+			if latencies[0] > 130*time.Millisecond && latencies[1] <= 130*time.Millisecond {
+				skippingIndex = 1
+			}
+			if latencies[skippingIndex] > 130*time.Millisecond {
+				cluster.t.Errorf("latencies=%v, expected at most 130ms after two late reads", latencies)
 			}
 		})
 	}
