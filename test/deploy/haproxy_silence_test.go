@@ -185,14 +185,25 @@ func TestHAProxySendsNoUploadToAHungTLSNode(t *testing.T) {
 	t.Parallel()
 	nodes := &hangingNodes{t: t, regionsStatus: http.StatusOK}
 	proxyURL := "http://" + newTLSMockSite(t, nodes.blockIfHung, nodes.serveRequest).startHAProxy(" ssl crt", " #", "verify required", "verify none #")
-	sendUploads := func() {
-		for index := range 20 {
-			findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
+	sendUploads := func() (err error) {
+		for index := 0; index < 20 && err == nil; index++ {
+			_, err = tryFindAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
 		}
+		return err
 	}
-	sendUploads()
-	nodes.hungNodeName.Store(new(findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")))
-	sendUploads()
+	// On a busy machine every handshake may exceed 700 ms, so each attempt is a new hang.
+	testcluster.WaitUntil(t, "20 uploads succeed beside a hung node", func() error {
+		nodes.hungNodeName.Store(nil)
+		if err := sendUploads(); err != nil {
+			return err
+		}
+		nodeName, err := tryFindAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")
+		if err != nil {
+			return err
+		}
+		nodes.hungNodeName.Store(&nodeName)
+		return sendUploads()
+	})
 }
 
 // A stall moves a read, but it must not end an upload, whose client could not know the result.

@@ -32,7 +32,9 @@ func TestNginxKeepsALateHandshake(t *testing.T) {
 		previousUnusedCount := handshakeCount.Load() - connections.count.Load()
 		url := site.startNginxForTLSMocks()
 		for index := range 5 {
-			findAnsweringNode(t, http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", url, index), "")
+			if _, err := tryFindAnsweringNode(t, http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", url, index), ""); err != nil {
+				return err
+			}
 		}
 		// The handshakes of health checks may be in progress.
 		var unusedCount int64

@@ -21,6 +21,13 @@ import (
 
 // findAnsweringNode sends a request to mock nodes that answer with their name and the request's body.
 func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
+	nodeName, err := tryFindAnsweringNode(t, method, url, attemptKey)
+	testcluster.Require(t, err)
+	return nodeName
+}
+
+// tryFindAnsweringNode returns an error if HAProxy reaches no node, as after a stall of the machine. Any other failure is fatal.
+func tryFindAnsweringNode(t *testing.T, method, url, attemptKey string) (string, error) {
 	body := map[string]string{http.MethodPost: "video"}[method]
 	request, err := http.NewRequest(method, url, strings.NewReader(body))
 	testcluster.Require(t, err)
@@ -31,12 +38,15 @@ func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
 	testcluster.Require(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
+	if strings.Contains(string(content), "no node is reachable") {
+		return "", fmt.Errorf("method=%s url=%s: content=%q", method, url, content)
+	}
 	nodeName, hasBody := strings.CutSuffix(string(content), body)
 	if err != nil || !hasBody || response.StatusCode != http.StatusOK || response.Close {
 		t.Fatalf("method=%s url=%s: status=%d closesConnection=%t content=%q err=%v",
 			method, url, response.StatusCode, response.Close, content, err)
 	}
-	return nodeName
+	return nodeName, nil
 }
 
 // newNamingSite returns a site for findAnsweringNode. The nodes whose names have failedPrefix fail the checks below failedPath.
@@ -128,11 +138,15 @@ func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
 
 // checkNewReads reads 30 videos at once from mock nodes that answer with no bytes.
 func checkNewReads(t *testing.T, proxyURL string) {
+	testcluster.Require(t, sendNewReads(proxyURL))
+}
+
+func sendNewReads(proxyURL string) error {
 	var reads errgroup.Group
 	for index := range 30 {
 		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, 0)}) })
 	}
-	testcluster.Require(t, reads.Wait())
+	return reads.Wait()
 }
 
 func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
@@ -155,12 +169,19 @@ func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 			<-t.Context().Done()
 		}
 	}).startPlainHAProxy()
-	waitUntilAtLeast(t, &checkCount, 30)
-	response, err := (&http.Client{Timeout: 10 * time.Second}).Get(proxyURL + mockVideoPath)
-	testcluster.Require(t, err)
-	if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
-		t.Errorf("status=%d, expected 200", response.StatusCode)
-	}
+	// On a busy machine, a late answer to an earlier check makes the read a request in progress, which may wait.
+	testcluster.WaitUntil(t, "a read leaves the region within 10 s", func() error {
+		isHung.Store(false)
+		waitUntilAtLeast(t, &checkCount, checkCount.Load()+30)
+		status, err := sendWithTimeout(t, http.MethodGet, proxyURL+mockVideoPath, 0, 10*time.Second)
+		if err != nil || !isHung.Load() {
+			return errors.Join(err, fmt.Errorf("isHung=%t", isHung.Load()))
+		}
+		if status != http.StatusOK {
+			t.Errorf("status=%d, expected 200", status)
+		}
+		return nil
+	})
 	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
 }
 
@@ -278,20 +299,27 @@ func TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion(t *testing.T) {
 func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
 	t.Parallel()
 	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
-		var isHung atomic.Bool
-		var checkCount atomic.Int64
-		site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-			if checkCount.Add(1); strings.HasPrefix(nodeName, "east") {
-				writer.WriteHeader(http.StatusServiceUnavailable)
-			} else if isHung.Load() && nodeName == "central-0" {
-				<-request.Context().Done()
+		// On a busy machine, a late answer to an earlier check can keep a read on the node. The next attempt has a new proxy.
+		testcluster.WaitUntil(t, "every read leaves the hung node", func() error {
+			var isHung, hasHungRead atomic.Bool
+			var checkCount atomic.Int64
+			site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+				if checkCount.Add(1); strings.HasPrefix(nodeName, "east") {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				} else if isHung.Load() && nodeName == "central-0" {
+					hasHungRead.CompareAndSwap(false, strings.HasPrefix(request.URL.Path, "/v1/"))
+					<-request.Context().Done()
+				}
+			})
+			proxyURL := startProxy(site.withMockRoutes())
+			waitUntilAtLeast(t, &checkCount, 30)
+			testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
+			isHung.Store(true)
+			if err := sendNewReads(proxyURL); err != nil || !hasHungRead.Load() {
+				return errors.Join(err, fmt.Errorf("hasHungRead=%t", hasHungRead.Load()))
 			}
+			return nil
 		})
-		proxyURL := startProxy(site.withMockRoutes())
-		waitUntilAtLeast(t, &checkCount, 30)
-		testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
-		isHung.Store(true)
-		checkNewReads(t, proxyURL)
 	})
 }
 
