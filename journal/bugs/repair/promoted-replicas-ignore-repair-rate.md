@@ -7,6 +7,6 @@ Hot and cold videos kept the limit. In 0.3.0 the drain is the same, while the wi
 
 **Fix.** The handoff of promoted replicas, and their restoration after a loss, wait for that limiter. A new holder leaves the replicas to a previous holder that can still send them.
 
-**Cost.** A pinned video can wait behind the repair of its node. That delay was not measured.
+**Cost.** Pinned videos [share the rate with the repair of their node](pinned-replicas-waited-behind-repair.md).
 
 **Test.** `TestDrainMovesPromotedReplicasAtTheRepairRate`.

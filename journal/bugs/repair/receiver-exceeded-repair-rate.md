@@ -10,6 +10,6 @@
 
 **Cost.** One call per batch. An added node fills at its own rate, which can be many times slower than before. Each sender's first batches arrive before their charge.
 
-**Left as it is.** Promoted replicas that demotion hands off are charged only to their sender. A lost pinned replica shares the limiter with repair, in order of arrival: priority would let pins starve the repair of videos at risk.
+**Left as it is.** Promoted replicas that demotion hands off are charged only to their sender. Lost pinned replicas [share the limiter with repair](pinned-replicas-waited-behind-repair.md), in order of arrival: priority would let pins starve the repair of videos at risk.
 
 **Test.** `TestHandoffKeepsRateLimitOfItsReceiver`.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// minHandoffBatchBytes lets small replicas share their messages.
+	// minHandoffBatchBytes lets small replicas share their messages, and their wait for the repair rate.
 	minHandoffBatchBytes = 1 << 20
 	shareTimeout         = 10 * time.Second
 	// handoffTimeout is how long a primary that fails to store a replica, as with a full disk, can delay a slot's move
@@ -123,14 +123,13 @@ func (promoter *Promoter) shareDemand(view peer.View, handoffs []*replicaHandoff
 func (promoter *Promoter) sendReplicas(view peer.View, handoffs []*replicaHandoff) {
 	handoffs = slices.DeleteFunc(slices.Clone(handoffs), func(handoff *replicaHandoff) bool { return handoff.targets == 0 })
 	promoter.shareDemand(view, handoffs)
+	remainingIDs := make([]videoid.ID, len(handoffs))
+	for index, handoff := range handoffs {
+		remainingIDs[index] = handoff.id
+	}
 	for len(handoffs) > 0 {
-		var ids []videoid.ID
-		var sizeBytes int64
-		for len(ids) < len(handoffs) && sizeBytes < minHandoffBatchBytes {
-			id := handoffs[len(ids)].id
-			ids = append(ids, id)
-			sizeBytes += id.GetSizeBytes() // The other primary normally has its replica.
-		}
+		count, sizeBytes := measureChargedBatch(remainingIDs) // The other primary normally has its replica.
+		ids := remainingIDs[:count]
 		promoter.WaitForRepairBudget(promoter.ctx, sizeBytes)
 		batch := peer.Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
 			Method: wire.Restore, IDs: ids, GetResults: peer.GetStatuses,
@@ -148,7 +147,7 @@ func (promoter *Promoter) sendReplicas(view peer.View, handoffs []*replicaHandof
 				handoff.satisfied = handoff.satisfied.With(target.Slot)
 			}
 		}
-		handoffs = handoffs[len(ids):]
+		handoffs, remainingIDs = handoffs[count:], remainingIDs[count:]
 	}
 }
 

@@ -21,6 +21,7 @@ const restoreInterval = 5 * time.Second
 func (promoter *Promoter) restorePinnedReplicas() {
 	view := promoter.Network.GetView()
 	now := time.Now()
+	var ids []videoid.ID
 	for _, group := range view.GetNodeGroups(view.Self) {
 		if !view.HoldsSlotIn(group, view.GetPrimarySlots(group)) || !promoter.Local.Groups.IsReady(group) {
 			continue
@@ -29,9 +30,28 @@ func (promoter *Promoter) restorePinnedReplicas() {
 			continue
 		}
 		if keys := promoter.Pins.SelectKeys(group, func(entry pin.Entry) bool { return entry.IsActive(now) }); len(keys) > 0 {
-			promoter.Failures.RecordFailure(failurelog.Promotion, promoter.restoreGroup(group, keys))
+			groupIDs, err := promoter.listMissingReplicas(group, keys)
+			promoter.Failures.RecordFailure(failurelog.Promotion, err)
+			ids = append(ids, groupIDs...)
 		}
 	}
+	// Each charge waits behind a batch of repair, so one charge per video would restore about three videos per second.
+	for len(ids) > 0 {
+		count, sizeBytes := measureChargedBatch(ids)
+		promoter.WaitForRepairBudget(promoter.ctx, sizeBytes)
+		for _, id := range ids[:count] {
+			promoter.promotions.add(promoter.ctx, id, func() { promoter.restorePinnedReplica(id) })
+		}
+		ids = ids[count:]
+	}
+}
+
+// measureChargedBatch returns the length and the video bytes of the shortest prefix of ids that has minHandoffBatchBytes, or of all ids.
+func measureChargedBatch(ids []videoid.ID) (count int, sizeBytes int64) {
+	for ; count < len(ids) && sizeBytes < minHandoffBatchBytes; count++ {
+		sizeBytes += ids[count].GetSizeBytes()
+	}
+	return count, sizeBytes
 }
 
 // isHandoffRunning reports whether the previous holder of this node's slot can send its replicas, at the repair rate.
@@ -42,7 +62,8 @@ func isHandoffRunning(view peer.View, group uint32) bool {
 		view.GetHealth(previous) <= health.Suspect
 }
 
-func (promoter *Promoter) restoreGroup(group uint32, pinnedKeys []pin.Key) error {
+// listMissingReplicas also ends the pins of deleted videos. With an error it returns the IDs of the earlier buckets.
+func (promoter *Promoter) listMissingReplicas(group uint32, pinnedKeys []pin.Key) (ids []videoid.ID, err error) {
 	hasReplica := map[uint64]bool{}
 	promoter.Local.VisitReplicas(group, func(replica localstore.Replica) { hasReplica[replica.ID.GetHash()] = true })
 	var isListed [videoid.BucketCount]bool
@@ -55,7 +76,7 @@ func (promoter *Promoter) restoreGroup(group uint32, pinnedKeys []pin.Key) error
 		}
 		entries, err := promoter.Local.Blobs.ListBucket(group, bucket)
 		if err != nil {
-			return fmt.Errorf("find pinned videos: group=%d bucket=%d: %w", group, bucket, err)
+			return ids, fmt.Errorf("find pinned videos: group=%d bucket=%d: %w", group, bucket, err)
 		}
 		for _, entry := range entries {
 			switch {
@@ -63,16 +84,17 @@ func (promoter *Promoter) restoreGroup(group uint32, pinnedKeys []pin.Key) error
 			case entry.IsDeleted:
 				promoter.Pins.EndPins(entry.ID)
 			case entry.IsCommitted:
-				promoter.WaitForRepairBudget(promoter.ctx, entry.ID.GetSizeBytes())
-				promoter.promotions.add(promoter.ctx, entry.ID, func() { promoter.restorePinnedReplica(entry.ID) })
+				ids = append(ids, entry.ID)
 			}
 		}
 	}
-	return nil
+	return ids, nil
 }
 
 func (promoter *Promoter) restorePinnedReplica(id videoid.ID) {
-	if promoter.Pins.IsPinned(id) { // A demotion may have overtaken the queue.
+	view := promoter.Network.GetView()
+	// A demotion or a move of the slot may have overtaken the queue.
+	if promoter.Pins.IsPinned(id) && view.HoldsSlotIn(id.GetGroup(), view.GetPrimarySlots(id.GetGroup())) {
 		promoter.restoreReplicas(promoter.ctx, []videoid.ID{id}, make([]error, 1))
 	}
 }
