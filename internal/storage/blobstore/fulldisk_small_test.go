@@ -24,7 +24,10 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
-const limitedPageBytes = 4096
+const (
+	limitedPageBytes     = 4096
+	smallVideoBatchCount = 40
+)
 
 // limitedFileSystem applies a spaceLimit.
 type limitedFileSystem struct {
@@ -159,7 +162,8 @@ func TestDeletesOfSmallVideosFreeAFullDisk(t *testing.T) {
 	}
 }
 
-func (scenario smallVideoScenario) runScenario(t *testing.T) {
+// fillVolume returns a store whose only working volume refuses further fragments, and those that it has.
+func (scenario smallVideoScenario) fillVolume(t *testing.T) (*harness, limitedFileSystem, []blobstore.Record) {
 	limited := limitedFileSystem{spaceLimit: &spaceLimit{totalBytes: scenario.totalBytes, dataBytes: map[fileVersion]int64{}}}
 	harness := newDiskHarness(t, func(options *blobstore.Options) {
 		limited.root = options.CapacityDirectories[0]
@@ -167,26 +171,46 @@ func (scenario smallVideoScenario) runScenario(t *testing.T) {
 		options.OnLoss = func(keys []blobstore.Key) { t.Errorf("lostRecordCount=%d", len(keys)) }
 	})
 	harness.restartWith(func() { harness.expectSuccess(os.RemoveAll(harness.options.FastDirectories[0])) }) // It takes no overflow.
-	const batchCount = 40
 	var fragments []blobstore.Record
 	for {
-		batch := storetest.NewRecords(len(fragments), batchCount, blobstore.KindFragment, scenario.fragmentBytes)
+		batch := storetest.NewRecords(len(fragments), smallVideoBatchCount, blobstore.KindFragment, scenario.fragmentBytes)
 		if errors.Join(harness.Put(batch)...) != nil {
 			harness.expectSuccess(harness.Drop(storetest.ListKeys(batch)))
 			break
 		}
-		storetest.PutRecords(t, harness, storetest.NewRecords(len(fragments), batchCount, blobstore.KindCommitMarker, 0)...)
-		if fragments = append(fragments, batch...); len(fragments)%(25*batchCount) == 0 {
+		storetest.PutRecords(t, harness, storetest.NewRecords(len(fragments), smallVideoBatchCount, blobstore.KindCommitMarker, 0)...)
+		if fragments = append(fragments, batch...); len(fragments)%(25*smallVideoBatchCount) == 0 {
 			time.Sleep(time.Minute + time.Millisecond)
 		}
 	}
 	time.Sleep(time.Minute + time.Millisecond)
+	return harness, limited, fragments
+}
+
+func createTombstones(fragments []blobstore.Record) []blobstore.Record {
+	tombstones := make([]blobstore.Record, len(fragments))
+	for index, fragment := range fragments {
+		tombstones[index].Key = blobstore.Key{ID: fragment.ID, Kind: blobstore.KindTombstone}
+	}
+	return tombstones
+}
+
+func (scenario smallVideoScenario) checkFreedSpace(limited limitedFileSystem, deletedCount int) error {
+	usage, _ := limited.GetDiskUsage("")
+	if minFreedBytes := uint64(deletedCount * scenario.fragmentBytes * 3 / 4); usage.AvailBytes < minFreedBytes {
+		return fmt.Errorf("availableBytes=%d minFreedBytes=%d", usage.AvailBytes, minFreedBytes)
+	}
+	return nil
+}
+
+func (scenario smallVideoScenario) runScenario(t *testing.T) {
+	harness, limited, fragments := scenario.fillVolume(t)
 	if scenario.isReserveTaken {
 		limited.takeFreeSpace()
 	}
 	signer := videotest.NewSigner()
-	for number := 0; scenario.hasAbortedUploads; number += batchCount {
-		markers := storetest.NewRecords(2<<20+number, batchCount, blobstore.KindTombstone, 0)
+	for number := 0; scenario.hasAbortedUploads; number += smallVideoBatchCount {
+		markers := storetest.NewRecords(2<<20+number, smallVideoBatchCount, blobstore.KindTombstone, 0)
 		for index := range markers {
 			markers[index].ID = signer.IssueAbortMarker(markers[index].ID)
 		}
@@ -195,16 +219,12 @@ func (scenario smallVideoScenario) runScenario(t *testing.T) {
 		}
 	}
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(fragments), func(a, b int) { fragments[a], fragments[b] = fragments[b], fragments[a] })
-	tombstones := make([]blobstore.Record, len(fragments))
-	for index, fragment := range fragments {
-		tombstones[index].Key = blobstore.Key{ID: fragment.ID, Kind: blobstore.KindTombstone}
-	}
-	deletedCount := 0
-	for batch := range slices.Chunk(tombstones, batchCount) {
+	tombstones, deletedCount := createTombstones(fragments), 0
+	for batch := range slices.Chunk(tombstones, smallVideoBatchCount) {
 		if err := cmp.Or(harness.Put(batch)...); err != nil {
 			t.Fatalf("deletedCount=%d videoCount=%d: %v", deletedCount, len(fragments), err)
 		}
-		if deletedCount += len(batch); deletedCount%(len(fragments)/4/batchCount*batchCount) == 0 {
+		if deletedCount += len(batch); deletedCount%(len(fragments)/4/smallVideoBatchCount*smallVideoBatchCount) == 0 {
 			harness.restartWith(func() {}) // Without space for a checkpoint, it equals a crash.
 			harness.expectRecordCount(int64(len(fragments) - deletedCount))
 			storetest.ExpectRecords(t, harness, slices.Concat(tombstones[:deletedCount], fragments[deletedCount:])...)
@@ -212,10 +232,7 @@ func (scenario smallVideoScenario) runScenario(t *testing.T) {
 		time.Sleep(41 * time.Millisecond)
 	}
 	time.Sleep(5 * time.Minute)
-	usage, _ := limited.GetDiskUsage("")
-	if minFreedBytes := uint64(len(fragments) * scenario.fragmentBytes * 3 / 4); usage.AvailBytes < minFreedBytes {
-		t.Errorf("availableBytes=%d minFreedBytes=%d", usage.AvailBytes, minFreedBytes)
-	}
+	harness.expectSuccess(scenario.checkFreedSpace(limited, len(fragments)))
 	harness.expectSuccess(errors.Join(harness.Put(storetest.NewRecords(1<<20, 1, blobstore.KindFragment, scenario.fragmentBytes))...))
 	harness.restartWith(harness.removeIndexes)
 	storetest.ExpectRecords(t, harness, tombstones...)

@@ -1,6 +1,7 @@
 package blobstore_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestListingOfReplicasAfterStartReadsNoIndex(t *testing.T) {
@@ -40,13 +42,14 @@ func TestListingOfReplicasAfterStartReadsNoIndex(t *testing.T) {
 	})
 }
 
-// countLateJoinReads returns the reads of a capacity volume with videoCount commit markers that joins late. Repair has
-// copied them to the fast volume meanwhile.
-func countLateJoinReads(t *testing.T, videoCount int) (readCount int64) {
+// countLateJoinOperations returns the reads and the fsyncs of a capacity volume with videoCount commit markers that joins
+// late. Repair has copied them to the fast volume meanwhile.
+func countLateJoinOperations(t *testing.T, videoCount int) (readCount, syncCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		markers := storetest.NewRecords(0, videoCount, blobstore.KindCommitMarker, 0)
 		harness, disk := newLargeIndexHarness(t, 1, markers)
 		var isLate atomic.Bool
+		var totalSyncCount atomic.Int64
 		resumed, joined := make(chan struct{}), make(chan struct{})
 		harness.restartWith(func() {
 			harness.options.MaxStartDelay, harness.options.OnVolumeChange = time.Millisecond, func() { close(joined) }
@@ -54,24 +57,38 @@ func countLateJoinReads(t *testing.T, videoCount int) (readCount int64) {
 				if op.Kind == errorfs.OpLock && strings.HasPrefix(op.Path, "/data/capacity") && !isLate.Swap(true) {
 					<-resumed
 				}
+				if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasPrefix(op.Path, "/data/capacity") {
+					totalSyncCount.Add(1)
+				}
 				return nil
 			})(&harness.options)
 		})
 		storetest.PutRecords(t, harness, markers...)
-		startCount := disk.readCount.Load()
+		startCount, startSyncCount := disk.readCount.Load(), totalSyncCount.Load()
 		close(resumed)
 		<-joined
-		readCount = disk.readCount.Load() - startCount
+		readCount, syncCount = disk.readCount.Load()-startCount, totalSyncCount.Load()-startSyncCount
 		harness.expectSuccess(harness.Close())
 		time.Sleep(time.Minute)
 	})
-	return readCount
+	return readCount, syncCount
 }
 
 func TestReadsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
-	if smallCount, largeCount := countLateJoinReads(t, 300), countLateJoinReads(t, 3000); largeCount > 2*smallCount {
+	smallCount, _ := countLateJoinOperations(t, 300)
+	if largeCount, _ := countLateJoinOperations(t, 3000); largeCount > 2*smallCount {
 		t.Errorf("readCount=%d for videoCount=3000, and readCount=%d for videoCount=300", largeCount, smallCount)
 	}
+}
+
+// The join drops the duplicates with one commit per 512 videos.
+func TestSyncsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
+	var violation error
+	_, smallCount := countLateJoinOperations(t, 300)
+	if _, largeCount := countLateJoinOperations(t, 20_000); largeCount > 2*smallCount {
+		violation = fmt.Errorf("syncCount=%d for videoCount=20000, and syncCount=%d for videoCount=300", largeCount, smallCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // countOperations returns a counter of the operations below pathPrefix that a hard disk pays a seek for.
