@@ -230,6 +230,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [confirm-copies ignored a volume that opened late](repair/late-copy-was-not-confirmed.md)
 - [Listings omitted the groups of a newer map](repair/listing-omitted-new-groups.md)
 - [Listings trusted nodes that were still being repaired](repair/listing-trusted-unrepaired-nodes.md)
+- [Lost pinned replicas waited behind repair, one at a time](repair/pinned-replicas-waited-behind-repair.md)
 - [Promoted replicas moved without the repair rate's limit](repair/promoted-replicas-ignore-repair-rate.md)
 - [One rebuilt disk kept a copied cluster from serving](repair/rebuilt-disk-blocked-copies.md)
 - [A receiver exceeded the repair rate](repair/receiver-exceeded-repair-rate.md)
@@ -285,6 +286,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A hung leader committed a failed change after a later one](controllers/late-change-overrode-later-one.md)
 - [A controller that hung during a recovery later reverted the map](controllers/late-recovery-reverted-map.md)
 - [A mark-down started the moves of a drain during a region's outage](controllers/mark-down-started-voluntary-moves.md)
+- [A controller panicked when its member was removed during a read](controllers/read-met-closed-database.md)
 - [A recovery soon after a power loss ended its founder](controllers/recovery-ended-its-founder.md)
 - [`remove-controller` left a minority of the controllers running](controllers/removal-left-a-minority.md)
 - [A replaced controller evicted its replacement](controllers/replaced-controller-returned.md)
@@ -397,6 +399,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Half of a video's private URLs reached another node](proxies/private-url-routed-elsewhere.md)
 - [The proxies kept using a draining node](proxies/proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies/proxies-hung-nodes.md)
+- [Behind the proxies, an abandoned upload was published](proxies/proxies-published-abandoned-upload.md)
 - [A reload of HAProxy marked failed nodes as up](proxies/reload-marked-failed-nodes-up.md)
 - [A reload of a proxy truncates paused reads](proxies/reload-truncates-paused-reads.md)
 - [The runbooks let an isolated region refill nginx's cache after a takedown](proxies/takedown-behind-isolated-nginx.md)
