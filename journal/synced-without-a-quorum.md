@@ -18,7 +18,7 @@ The [fix that was undone](bugs/deletion/overflowed-tombstones.md) let claims cou
 
 Empty disks under a format permit are the same bytes for a new node and for one that has lost everything, and both start with the map that added the node. Only a witness can tell them apart.
 
-1. A map that adds a node marks it as unregistered, because this change or a later one may give it a new group. Under such a map the node acknowledges no record, and serves no group.
+1. A map that adds a node together with a group of its own marks the node as unregistered. Under such a map the node acknowledges no record, and serves no group.
 2. Empty disks draw a random ID, and the heartbeat carries it. The leader clears the mark and records the first ID that it sees, in one change of the map.
 3. Disks that find their own ID there existed before any map without the mark. So, by 1, no earlier disks of the node have acknowledged a record, and the node is what `--initialize` asserts. With any other ID it counts as replaced.
 
@@ -31,7 +31,7 @@ A loss of records or a copy discards the ID. A recovery of the controllers clear
 | Register without the refusal of rule 1 | A node that ran while the controllers were down, and then lost its disks, would pass for new |
 | Register before the process listens | A replacement has the same first map, so it could not start without controllers. It now learns from any peer's map that it is not new |
 
-The price is that an added node needs the controllers once, at its first start. Gateways choose other groups until then. The nodes of a cluster's first map are not marked, because it starts without controllers.
+The price is that such a node needs the controllers once, at its first start. Gateways choose other groups until then. The nodes of a cluster's first map are not marked, because it starts without controllers.
 
 ## The group is new
 

@@ -97,7 +97,7 @@ type Node struct {
 	State                 NodeState
 	// ResumesDraining is set only on a node that was draining when it became StateDown.
 	ResumesDraining bool
-	// IsUnregistered is set from the addition of a node until the controllers have its first heartbeat. Under
+	// IsUnregistered is set from the addition of a node with new groups until the controllers have its first heartbeat. Under
 	// such a map the node acknowledges no record. It needs FormatVersion3.
 	IsUnregistered bool
 	// FirstDiskID is the disk ID in that heartbeat, or 0. No other disks of the node acknowledged a record before these.

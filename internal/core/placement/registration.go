@@ -2,12 +2,18 @@ package placement
 
 import "github.com/coralreel/coralreel/internal/core/clustermap"
 
-// requireRegistration marks the nodes that next adds. Only the registration lets a node tell its first, empty disks from the
-// replacement of lost ones, and so count in a new group without a quorum. A later change that creates such a group cannot
-// mark the node, which may have acknowledged records by then.
+// requireRegistration marks the nodes that next adds together with a group of theirs. Only the registration lets such a node
+// tell its first, empty disks from the replacement of lost ones, and so count in that group without a quorum.
 func requireRegistration(current, next *clustermap.Map) {
-	for index := len(current.Nodes); index < len(next.Nodes); index++ {
-		next.Nodes[index].IsUnregistered = next.AllowsFormat(clustermap.FormatVersion3)
+	if !next.AllowsFormat(clustermap.FormatVersion3) {
+		return
+	}
+	for _, group := range next.Groups[len(current.Groups):] {
+		for _, slot := range group.Slots {
+			if int(slot.Node) >= len(current.Nodes) {
+				next.Nodes[slot.Node].IsUnregistered = true
+			}
+		}
 	}
 }
 

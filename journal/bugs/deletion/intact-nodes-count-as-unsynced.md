@@ -9,17 +9,16 @@
 **Fix.** A volume that is mounted late restores its node's claims, the controllers register the first disks of an added node, and the planner creates the groups of an abandoned cell again.
 [The design](../../synced-without-a-quorum.md) has the safety argument and what failed.
 
-**Cost.** An added node stores nothing until the controllers have its first heartbeat. The map has two more fields, which need format version 3.
+**Cost.** A node that is added with new groups stores nothing until the controllers have its first heartbeat. The map has two more fields, which need format version 3.
 
 **Found by the new random faults.** One of 250 seeds ended a move while its previous holder had a replica on an unmounted disk. That is the rule for a failed disk, so the oracle now counts the unmounted one as a fault too, but only while a slot moves away from its node.
 
 **Tests.** `TestValuesReturnWithIntactVolumeThatIsMountedLate`, `TestGroupServesAfterLateMountsWithOneMachineDown`, `TestNewGroupServesWhileOneAddedNodeNeverStarts` and `TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown`.
 For safety: `TestValuesDoNotReturnWithVolumeThatHasServedAlone`, `TestReplacedNodesOfNewGroupDoNotPassForNew`, `TestUnregisteredNodeAcknowledgesNoRecord` and `TestSeedsWithLateMountsAndNewGroups`.
 
-## Growth in two steps
+## Still open: growth in two steps
 
-An independent test ran `cluster add` and then `cluster grow`, both before the nodes started with a permit. With one of them missing, 35 and 39 of 120 uploads failed, because a node was marked only if the change that added it also gave it a group.
-The later change cannot mark it, because the node may have acknowledged records by then. So every added node is now marked, also in a rebuilt region, and none of 120 uploads failed.
-`TestNodesThatGetGroupsInALaterChangeAreRegistered` is the test.
-
-A node that is added before an upgrade is finalized, or before a recovery of the controllers, gets no registration. It counts as replaced unless it starts with `--initialize`.
+An independent test ran `cluster add` and then `cluster grow`, both before the nodes started with a permit. With one of them missing, 35 and 39 of 120 uploads failed, because only the change that adds a node marks it.
+The later change cannot mark it, because the node may have acknowledged records by then. Marking every added node fixed this case, and was undone. An independent test lost the controllers' quorum between `rebuild-region` and the start of the new nodes, and all 40 uploads and 40 deletes failed until it returned.
+A node that is added before an upgrade is finalized, or before a recovery of the controllers, gets no registration either.
+`TestNodesThatGetGroupsInALaterChangeAreRegistered` is the expected failure.
