@@ -472,6 +472,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A standby site's gateway deleted the journal that its next import needed](s3-index/standby-checkpoint-blocked-import.md)
 - [A copy within one PostgreSQL server did not take over](s3-index/template-copy-skipped-takeover.md)
 - [Two copies of the database both acknowledged writes](s3-index/two-takeovers-succeeded.md)
+- [The rebuild of a complete export failed after a change of the writer](s3-index/until-dropped-a-parent.md)
 - [`rebuild --until` restored names without bytes, and failed for videos that it did not need](s3-index/until-restored-names-without-bytes.md)
 - [An index that had been rebuilt with `--until` failed `fsck` after the upgrade](s3-index/upgrade-after-until-refused.md)
 

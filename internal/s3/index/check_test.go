@@ -118,3 +118,14 @@ func TestCheckUnderAFastClockStoresNoFutureCutoff(t *testing.T) {
 		}
 	})
 }
+
+func TestRebuildTakesNoFutureCutoffFromAFastWriter(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.Close())
+		rebuilt := f.openProcess(f.rebuildWith(slowClockStore{f.videos}, RebuildOptions{}, nil))
+		if cutoff := time.UnixMilli(rebuilt.getHead().OrphanCutoffMillis); time.Since(cutoff) < 47*time.Hour {
+			t.Errorf("cutoff=%s follows the time of the nodes", cutoff)
+		}
+	})
+}

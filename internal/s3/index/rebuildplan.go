@@ -39,7 +39,7 @@ type rebuildPlan struct {
 func (s *storage) planRebuildOnce(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
 	p := &rebuildPlan{storage: s, options: options}
 	steps := []func(context.Context) error{
-		p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch, p.deriveVersion2Tiebreakers,
+		p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch, p.deriveVersion2Tiebreakers, p.limitOrphanCutoff,
 	}
 	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
@@ -183,8 +183,7 @@ func (p *rebuildPlan) addMarkers(ctx context.Context) error {
 func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 	videos, ends := p.inventory.videos, p.ends
 	if until := p.options.Until; !until.IsZero() {
-		isLater := func(video journal.Video) bool { return video.UnixMillis > until.UnixMilli() }
-		videos = slices.DeleteFunc(slices.Clone(videos), isLater)
+		videos = journal.SelectUntil(videos, until.UnixMilli())
 		ends, err = p.readBranchEnds(ctx, videos, until)
 		if err != nil {
 			return err
@@ -237,6 +236,13 @@ func (p *rebuildPlan) checkEnd(videos []journal.Video, ends branchEnds, branch j
 		return fmt.Errorf("%w: missingSequence=%d", journal.ErrGap, branch.Sequence+1)
 	}
 	return nil
+}
+
+// limitOrphanCutoff keeps the time of a writer whose clock was ahead from refusing uploads. No released orphan is newer than now.
+func (p *rebuildPlan) limitOrphanCutoff(ctx context.Context) error {
+	nodeTime, err := p.store.GetNodeTime(ctx)
+	p.state.OrphanCutoffMillis = min(p.state.OrphanCutoffMillis, nodeTime.Add(maxNodeTimeLag).UnixMilli())
+	return err
 }
 
 // buildState returns the head of the rebuilt database. Its first segment will record that it supersedes every

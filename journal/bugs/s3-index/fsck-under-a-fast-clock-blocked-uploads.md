@@ -5,7 +5,8 @@
 **Cause.** The command stored its own time, less `--min-age`, as the cutoff before which the writer refuses extents. The cutoff never decreases, but it is compared with the nodes' time in each ID.
 
 **Fix.** The command takes the earlier of its own time and a node's, also for the age of a checkpoint's pages.
+A rebuild takes its cutoff from the time of the last batch, and limits it in the same way.
 
 **Cost.** One request. If the nodes' clocks jump ahead too, the cutoff still lasts until `rebuild --replace`. Lowering it would admit an extent that `fsck` has released.
 
-**Tests.** `TestCheckUnderAFastClockStoresNoFutureCutoff`.
+**Tests.** `TestCheckUnderAFastClockStoresNoFutureCutoff`, `TestRebuildTakesNoFutureCutoffFromAFastWriter`.
