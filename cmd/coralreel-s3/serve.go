@@ -144,6 +144,8 @@ func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error)
 		CacheBytes:  int64(p.settings.VideoCacheBytes),
 		Logger:      p.logger,
 		Registerer:  p.registry,
+
+		IsCollectionPaused: names.IsCollectionPaused,
 	})
 	if err != nil {
 		return nil, err

@@ -339,6 +339,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [One export of the wrong cluster blocked every import](export/export-of-another-cluster.md)
 - [An export removed tombstones](export/export-removed-tombstones.md)
 - [A failed export invalidated a complete backup](export/failed-export-invalidated-backup.md)
+- [A failed S3 upload made an export fail, although collection was paused](export/failed-upload-failed-an-export.md)
 - [An import filled only the first cell](export/import-filled-one-cell.md)
 - [An import failed while a node was down](export/import-needed-active-machines.md)
 - [`import` reported an unreadable video as already present](export/import-skips-latent-damage.md)

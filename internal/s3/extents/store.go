@@ -48,6 +48,8 @@ type Store struct {
 	cache         chunkCache
 	cachedBytes   prometheus.Counter
 	fetchedBytes  prometheus.Counter
+
+	isCollectionPaused func() bool
 }
 
 // Options configure a Store.
@@ -59,8 +61,10 @@ type Options struct {
 	CacheBytes int64
 	// SpoolBytes bounds the temporary files from which failed uploads are repeated. It may be 0.
 	SpoolBytes int64
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// IsCollectionPaused, if set, is index.Index.IsCollectionPaused.
+	IsCollectionPaused func() bool
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
 }
 
 // NewStore registers the metrics of the Store that it returns.
@@ -86,6 +90,8 @@ func NewStore(options Options) (*Store, error) {
 		cache:         videoCache,
 		cachedBytes:   readBytes.WithLabelValues("cache"),
 		fetchedBytes:  readBytes.WithLabelValues("node"),
+
+		isCollectionPaused: options.IsCollectionPaused,
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_s3_video_cache_bytes",
@@ -112,8 +118,11 @@ func (s *Store) FindNode(extent index.Extent) (string, error) {
 	return s.client.FindEndpoint(ctx, extent.VideoID)
 }
 
-// DeleteVideos deletes extents that were never submitted to the index. After a failure, fsck finds them.
+// DeleteVideos deletes extents that were never submitted to the index. After a failure or in a pause, fsck finds them.
 func (s *Store) DeleteVideos(extents []index.Extent) {
+	if s.isCollectionPaused != nil && s.isCollectionPaused() {
+		return
+	}
 	s.changeVideos(extents, s.client.Delete, "an unused extent remains until fsck --delete-orphans")
 }
 

@@ -35,6 +35,7 @@ type uploadFixture struct {
 	log          bytes.Buffer
 	resumed      chan struct{}
 	startedCount atomic.Int32
+	deletedCount atomic.Int32
 }
 
 func runWithUploads(t *testing.T, spoolBytes int64, runTest func(*uploadFixture)) {
@@ -61,6 +62,9 @@ func runWithUploads(t *testing.T, spoolBytes int64, runTest func(*uploadFixture)
 
 func (f *uploadFixture) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
+	if request.Method == http.MethodDelete {
+		f.deletedCount.Add(1)
+	}
 	if request.Method == http.MethodPost {
 		f.startedCount.Add(1)
 		<-f.resumed
@@ -191,3 +195,23 @@ func TestUploadAboveTheLimitWaitsUntilItsTimeout(t *testing.T) {
 		f.checkUpload(9001)
 	})
 }
+
+func TestFailedBodyLeavesItsExtentsOnlyWhileCollectionIsPaused(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		runWithUploads(t, 1<<30, func(f *uploadFixture) {
+			close(f.resumed)
+			f.store.isCollectionPaused = func() bool { return isPaused }
+			body := io.MultiReader(bytes.NewReader(make([]byte, f.store.extentBytes+1)), readerFunc(func([]byte) (int, error) {
+				time.Sleep(time.Second) // The first extent is stored meanwhile.
+				return 0, io.ErrUnexpectedEOF
+			}))
+			if _, err := f.store.WriteBody(body, false); !errors.Is(err, io.ErrUnexpectedEOF) || (f.deletedCount.Load() == 0) != isPaused {
+				f.Errorf("isPaused=%t err=%v deletedCount=%d", isPaused, err, f.deletedCount.Load())
+			}
+		})
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }

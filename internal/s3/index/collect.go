@@ -149,6 +149,10 @@ func (s *storage) deleteVideos(ctx context.Context, videoIDs []string) (undelete
 	return undeletedIDs, err
 }
 
+// IsCollectionPaused is as of the last poll. While it holds, not even an unused extent may be deleted, because an export
+// cannot tell it from one that a name needs.
+func (x *Index) IsCollectionPaused() bool { return x.getHead().getPauseEnd().After(time.Now()) }
+
 // PauseCollection keeps unreferenced videos in the store until the given time, for an export.
 // Deletions that are in progress end within a minute.
 func (x *Index) PauseCollection(ctx context.Context, until time.Time) error {

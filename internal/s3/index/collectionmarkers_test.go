@@ -66,3 +66,15 @@ func TestRebuiltDatabaseFreesAFullStore(t *testing.T) {
 		rebuilt.submitRequest(buildDelete("key"), nil)
 	})
 }
+
+func TestUnsubmittedExtentStaysWhileCollectionIsPaused(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.PauseCollection(t.Context(), time.Now().Add(time.Hour)))
+		_, err := f.database.Execute(t.Context(), "ALTER TABLE s3_head RENAME TO s3_unavailable_head")
+		requireSuccess(t, err)
+		time.Sleep(time.Minute)
+		f.submitRequest(f.buildPut("key", "text"), ErrUnavailable)
+		requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 1)
+	})
+}

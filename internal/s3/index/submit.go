@@ -36,7 +36,9 @@ func (x *Index) submitOnce(ctx context.Context, request Request) (Result, error)
 	defer cancel()
 	if err := x.CheckHealth(ctx); err != nil {
 		// No writer will see these videos. fsck finds those whose deletion fails.
-		_, _ = x.deleteVideos(ctx, listNewVideoIDs(request))
+		if !x.IsCollectionPaused() {
+			_, _ = x.deleteVideos(ctx, listNewVideoIDs(request))
+		}
 		return Result{}, err
 	}
 	answer, err := x.awaitResponse(ctx, encryptSecrets(request, x.key))
