@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -195,12 +196,14 @@ func (c cluster) expect(isMet bool, format string, arguments ...any) {
 }
 
 // getAllocatedBytes sums the blocks of every node's directories.
-func (c cluster) getAllocatedBytes() (allocatedBytes int64) {
+func (c cluster) getAllocatedBytes() int64 { return c.getAllocatedBytesWithSuffix("") }
+
+func (c cluster) getAllocatedBytesWithSuffix(suffix string) (allocatedBytes int64) {
 	for _, node := range c.getState().Nodes {
 		for _, directory := range []string{node.FastDirectory, node.CapacityDirectory} {
 			// A file that is reclaimed during the walk counts as empty.
 			_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-				if info, err := os.Stat(path); err == nil {
+				if info, err := os.Stat(path); err == nil && strings.HasSuffix(path, suffix) {
 					allocatedBytes += 512 * info.Sys().(*syscall.Stat_t).Blocks
 				}
 				return nil

@@ -25,10 +25,10 @@ func TestThirtyNodes(t *testing.T) {
 	c.runStep("region plus two machines wiped", func(c cluster) { checkRegionLosses(c, append(c.uploadBothTiers(), realSizeVideos...)) })
 }
 
-// checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file. The files of the
-// empty cluster have their own limit: they are 1% of these videos, and nothing in a library. It returns the videos.
+// checkColdStorageRatio needs an empty cluster, because one of its limits counts the indexes and every other file. The
+// other counts only segments: the rest takes a few pages per volume, which is nothing in a library. It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
-	const videoCount, sizeBytes, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.86, 80 << 10
+	const videoCount, sizeBytes, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.859, 80 << 10
 	// This limit includes the empty cluster. 24 of the 27 holders also keep a start shard, which is one of the 15 parts of a chunk.
 	const maxTotalRatio = 1.83 + 24.0/15*chunkBytes/sizeBytes
 	c.waitForRepair()
@@ -37,10 +37,14 @@ func checkColdStorageRatio(c cluster) []video {
 	c.expect(nodeBytes <= maxEmptyNodeBytes, "an empty node has nodeBytes=%d, expected at most %d", nodeBytes, maxEmptyNodeBytes)
 	videos := c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
+	const minRatio, maxOtherGrowthBytes = 1.8, 2000 << 10
 	var ratio, totalRatio float64
 	c.waitUntil(func() error {
-		totalBytes := c.getAllocatedBytes()
-		ratio, totalRatio = float64(totalBytes-emptyBytes)/(videoCount*sizeBytes), float64(totalBytes)/(videoCount*sizeBytes)
+		segmentBytes, totalBytes := c.getAllocatedBytesWithSuffix(".segment"), c.getAllocatedBytes()
+		ratio, totalRatio = float64(segmentBytes)/(videoCount*sizeBytes), float64(totalBytes)/(videoCount*sizeBytes)
+		if otherGrowthBytes := totalBytes - segmentBytes - emptyBytes; ratio < minRatio || otherGrowthBytes > maxOtherGrowthBytes {
+			return checkCondition(false, "ratio=%.4f otherGrowthBytes=%d, expected at least %.1f and at most %d", ratio, otherGrowthBytes, minRatio, maxOtherGrowthBytes)
+		}
 		return checkCondition(ratio <= maxRatio && totalRatio <= maxTotalRatio,
 			"allocated bytes per uploaded byte: ratio=%.4f totalRatio=%.4f, expected at most %.4f and %.4f", ratio, totalRatio, maxRatio, maxTotalRatio)
 	})
