@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/internal/archive"
 	"github.com/coralreel/coralreel/internal/platform/commandline"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
@@ -33,9 +35,15 @@ Stop every gateway first. The command deletes nothing from the store, and change
 	command.Flags().StringVar(&rebuildOptions.KeptBranch, "keep-branch", "",
 		"restore this `BRANCH` of a journal that has several, and discard the others")
 	command.Flags().TimeVar(&rebuildOptions.Until, "until", time.Time{}, []string{time.RFC3339},
-		"discard the changes after this RFC 3339 `TIME`, such as the s3_time of an export")
+		"discard the changes after this RFC 3339 `TIME`, on the clock of the gateway that wrote them")
+	manifestPath := command.Flags().String("manifest", "",
+		"after an import, restore the names of the export with this manifest.json `FILE`; - is standard input")
+	command.MarkFlagsMutuallyExclusive("until", "manifest")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := flags.loadIndexOptions(command)
+		if err == nil && command.Flags().Changed("manifest") {
+			rebuildOptions.ExportedIDs, err = readExportedIDs(*manifestPath, command.InOrStdin())
+		}
 		if err != nil {
 			return err
 		}
@@ -58,6 +66,18 @@ Stop every gateway first. The command deletes nothing from the store, and change
 		return nil
 	}
 	return command
+}
+
+func readExportedIDs(manifestPath string, standardInput io.Reader) (map[string]bool, error) {
+	if manifestPath == "-" {
+		return archive.ReadS3JournalIDs(standardInput)
+	}
+	file, err := os.Open(manifestPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return archive.ReadS3JournalIDs(file)
 }
 
 func newReplaceMarkersCommand(flags *globalFlags) *cobra.Command {

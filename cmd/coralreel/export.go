@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -82,7 +81,7 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 		formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted),
 		formatInteger(summary.Tombstones), formatInteger(summary.Failed))
 	if !summary.S3Time.IsZero() {
-		text += "\nAfter an import, restore the S3 names with: coralreel-s3 rebuild --until " + summary.S3Time.Format(time.RFC3339Nano)
+		text += "\nAfter an import, restore the S3 names with: coralreel-s3 rebuild --manifest " + quoteShellWord(archive.GetManifestPath(directory))
 	}
 	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary, text))
 }

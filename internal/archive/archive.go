@@ -12,7 +12,7 @@
 //	DIRECTORY/incomplete/tombstones/      like tombstones/, for the S3 videos that a run drops if it completes; never imported
 //
 // The manifest of an export of one part of the library also has "part": "INDEX/COUNT". That of an export with S3 videos
-// has "s3_time", the moment whose S3 names it restores.
+// has "s3_journal_ids", which define the moment whose S3 names it restores, and that moment's "s3_time".
 //
 // Version 1 has no tombstones/. The names in its deleted/ are the only deletions that it knows.
 //
@@ -21,11 +21,12 @@
 // Invariants: a file gets its name only once it is verified and fsynced. No verified video and no tombstone is
 // ever removed. A complete manifest describes the last export that verified every listed video. A later export
 // that fails leaves it valid, because each ID that it counts keeps its file or has a tombstone, and
-// no video that the S3 names of "s3_time" need gets a tombstone.
+// no video that the S3 names of that moment need gets a tombstone.
 package archive
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -37,6 +38,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
+	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
 const (
@@ -63,21 +65,60 @@ type Manifest struct {
 	SizeBytes  int64        `json:"size_bytes"`
 	Tombstones int64        `json:"tombstones"`
 	Part       videoid.Part `json:"part,omitzero"`
-	// S3Time is the argument of 'coralreel-s3 rebuild --until'. Exports before release 0.6.0 lack it.
-	S3Time time.Time `json:"s3_time,omitzero"`
+	S3Moment
 	// readErr is why the manifest had to be inferred.
 	readErr error
 }
 
-// ReadManifest reads the manifest of directory, and checks that this release knows its format.
-// If the manifest is missing or damaged, but directory has exported files, it describes an incomplete export.
-func ReadManifest(directory string) (manifest Manifest, err error) {
-	data, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+// S3Moment is the state of the S3 names that an export restores. Exports before release 0.6.0 lack it.
+type S3Moment struct {
+	// S3Time is on the exporting machine's clock. No rebuild depends on it.
+	S3Time time.Time `json:"s3_time,omitzero"`
+	// S3JournalIDs are the journal videos that the export listed before it began to copy.
+	S3JournalIDs []string `json:"s3_journal_ids,omitzero"`
+}
+
+// GetManifestPath returns the path of the manifest of an export.
+func GetManifestPath(directory string) string { return filepath.Join(directory, manifestFileName) }
+
+// ReadS3JournalIDs returns the set of S3Moment.S3JournalIDs from a manifest. It fails if that is empty.
+func ReadS3JournalIDs(input io.Reader) (map[string]bool, error) {
+	manifest, err := decodeManifest(input)
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest of an export: %w", err)
+	}
+	if len(manifest.S3JournalIDs) == 0 {
+		return nil, errors.New("the manifest has no s3_journal_ids: its export is incomplete, is not part 0, has no S3 names, " +
+			"or is of release 0.5.0, which needs --until with the time of its start")
+	}
+	videoIDs := map[string]bool{}
+	for _, videoID := range manifest.S3JournalIDs {
+		if _, err := videoid.Parse(videoID); err != nil {
+			return nil, fmt.Errorf("the manifest's s3_journal_ids has videoID=%q: %w", videoID, err)
+		}
+		videoIDs[videoID] = true
+	}
+	return videoIDs, nil
+}
+
+func decodeManifest(input io.Reader) (manifest Manifest, err error) {
+	data, err := io.ReadAll(textinput.NewReader(input))
 	if err == nil {
 		err = json.Unmarshal(data, &manifest)
 	}
 	if err == nil && manifest.Format != formatName {
 		err = fmt.Errorf("%s has format=%q, expected %q", manifestFileName, manifest.Format, formatName)
+	}
+	return manifest, err
+}
+
+// ReadManifest reads the manifest of directory, and checks that this release knows its format.
+// If the manifest is missing or damaged, but directory has exported files, it describes an incomplete export.
+func ReadManifest(directory string) (manifest Manifest, err error) {
+	file, err := os.Open(GetManifestPath(directory))
+	if err == nil {
+		defer file.Close()
+		manifest, err = decodeManifest(file)
 	}
 	if err != nil {
 		return inferManifest(directory, err)
@@ -107,7 +148,7 @@ func writeManifest(directory string, manifest Manifest) error {
 	manifest.Format, manifest.Version = formatName, formatVersion
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err == nil {
-		err = renameio.WriteFile(filepath.Join(directory, manifestFileName), append(data, '\n'), fileMode, renameio.WithTempDir(directory))
+		err = renameio.WriteFile(GetManifestPath(directory), append(data, '\n'), fileMode, renameio.WithTempDir(directory))
 	}
 	if err != nil {
 		return fmt.Errorf("write the manifest of export %q: %w", directory, err)

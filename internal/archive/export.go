@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -34,8 +33,6 @@ type Source interface {
 	VerifyVideo(ctx context.Context, id string) error
 	// ConfirmNotDeleted also succeeds for a video that the cluster has lost.
 	ConfirmNotDeleted(ctx context.Context, id string) error
-	// GetNodeTime rounds down to seconds.
-	GetNodeTime(ctx context.Context) (time.Time, error)
 }
 
 type exporter struct {
@@ -47,7 +44,7 @@ type exporter struct {
 }
 
 // Export brings options.Directory up to date with source: it records the tombstones, downloads the missing
-// and the damaged videos, and moves the deleted ones to deleted/. Its memory does not grow with the library.
+// and the damaged videos, and moves the deleted ones to deleted/. Its memory grows only with the S3 journal.
 func Export(ctx context.Context, source Source, options Options) (Summary, error) {
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
@@ -69,7 +66,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	if err != nil {
 		return summary, err
 	}
-	if err := exporter.s3.fixTime(ctx, source); err != nil {
+	if err := exporter.listS3Journal(ctx); err != nil {
 		return Summary{}, err
 	}
 	batch := newBatch(ctx, options)
@@ -84,7 +81,8 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 
 // completeExport replaces the earlier manifest, once the directory has every video of this run.
 func (exporter exporter) completeExport(ctx context.Context, summary Summary) (_ Summary, err error) {
-	if err := exporter.commitS3Snapshot(ctx); err != nil {
+	moment, err := exporter.commitS3Snapshot(ctx)
+	if err != nil {
 		return summary, err
 	}
 	if summary.Tombstones, err = countTombstones(exporter.Directory); err != nil {
@@ -96,10 +94,10 @@ func (exporter exporter) completeExport(ctx context.Context, summary Summary) (_
 	}
 	err = writeManifest(exporter.Directory, Manifest{
 		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
-		Tombstones: summary.Tombstones, Part: exporter.Part, S3Time: exporter.s3.getTime(),
+		Tombstones: summary.Tombstones, Part: exporter.Part, S3Moment: moment,
 	})
 	if err == nil {
-		summary.S3Time = exporter.s3.getTime()
+		summary.S3Time = moment.S3Time
 	}
 	return summary, err
 }

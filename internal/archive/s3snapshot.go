@@ -10,26 +10,25 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 // An S3 name depends on a set of journal videos and extents, which an export cannot determine: the journal is encrypted.
-// But the names of any moment need only videos that exist at that moment. So a run fixes a moment, and completes only if it has
-// every S3 video of that moment. Until then it keeps every S3 video of the earlier export.
+// But the names of any moment need only videos that exist at that moment. So a run fixes a moment by listing the journal, and
+// completes only if a second listing gives it every S3 video of that moment. Until then it keeps every S3 video of the earlier export.
 
 const (
 	// markerBytes is the size of the journal videos that each batch deletes, also while collection is paused. No name needs one.
 	markerBytes = 135
-	// gatewayClockSkew is by how much the time in a journal video may precede a node's.
-	gatewayClockSkew = 3 * time.Second
-	// nodeClockSkew is by how much the time in an ID may exceed that in the journal video which names it.
-	nodeClockSkew = time.Minute
+	// laterVideoMargin is by how much the time in an ID must exceed s3Snapshot.newestAt, for its video to count as later.
+	laterVideoMargin = time.Minute
 )
 
-// s3Snapshot is the state of one run. Its methods are safe for concurrent use, except fixTime.
+// s3Snapshot is the state of one run. Its methods are safe for concurrent use, except listS3Journal and commitS3Snapshot.
 type s3Snapshot struct {
-	// time follows the listing of the tombstones, and precedes that of the videos.
-	time time.Time
+	// journalIDs were listed after the tombstones, and before the videos to copy.
+	journalIDs []videoid.ID
+	// time is the end of that listing. newestAt is the latest of that and the times in the listed S3 videos' IDs.
+	time, newestAt time.Time
 	// hasVideos is set once the source has listed an S3 video, or the tombstone of one.
 	hasVideos atomic.Bool
 	// missingID is a video that may have existed at time, and was deleted before it was copied.
@@ -41,40 +40,33 @@ func isS3Content(id videoid.ID) bool {
 	return id.GetMediaType().IsS3() && (id.GetMediaType() != videoid.MediaTypeS3Journal || id.GetSizeBytes() != markerBytes)
 }
 
-// fixTime takes the later of this machine's time and a node's. A time that precedes the gateways' would make a rebuild
-// omit acknowledged changes, and one that follows it would include changes that the export may have only in part.
-func (snapshot *s3Snapshot) fixTime(ctx context.Context, source Source) error {
+// listS3Journal fixes the moment. The result has the segment of every batch that was acknowledged before the call,
+// and the ancestors and extents of each of its segments exist when it returns.
+func (exporter exporter) listS3Journal(ctx context.Context) error {
+	snapshot := exporter.s3
+	// A batch deletes a marker before it is acknowledged, so a source without an S3 tombstone has no names.
+	if snapshot.hasVideos.Load() {
+		for id, err := range exporter.listSource(ctx, exporter.source.ListPart) {
+			if err != nil {
+				return fmt.Errorf("list the S3 journal: %w", err)
+			}
+			if id.GetMediaType() == videoid.MediaTypeS3Journal {
+				snapshot.journalIDs = append(snapshot.journalIDs, id)
+			}
+			if id.GetMediaType().IsS3() && id.GetCreatedAt().After(snapshot.newestAt) {
+				snapshot.newestAt = id.GetCreatedAt()
+			}
+		}
+	}
 	snapshot.time = time.Now().UTC().Truncate(time.Millisecond)
-	if !snapshot.hasVideos.Load() {
-		return nil
-	}
-	nodeTime, err := source.GetNodeTime(ctx)
-	if err != nil {
-		return err
-	}
-	if snapshot.time.Sub(nodeTime) > gatewayClockSkew+time.Second {
-		return fmt.Errorf("this machine's clock is ahead of a node's, so the time of the S3 names is unknown: synchronize them: localTime=%s nodeTime=%s",
-			snapshot.time.Format(time.RFC3339), nodeTime.UTC().Format(time.RFC3339))
-	}
-	if nodeTime.After(snapshot.time) {
-		snapshot.time = nodeTime.UTC().Add(time.Second) // The node's time is rounded down.
-	}
-	if !wait.Sleep(ctx, snapshot.time.Sub(nodeTime)+gatewayClockSkew) {
-		return context.Cause(ctx)
+	if snapshot.time.After(snapshot.newestAt) {
+		snapshot.newestAt = snapshot.time
 	}
 	return nil
 }
 
-// getTime returns Manifest.S3Time.
-func (snapshot *s3Snapshot) getTime() time.Time {
-	if !snapshot.hasVideos.Load() {
-		return time.Time{}
-	}
-	return snapshot.time
-}
-
 func (snapshot *s3Snapshot) recordMissing(id videoid.ID) {
-	if id.GetCreatedAt().Before(snapshot.time.Add(nodeClockSkew)) {
+	if id.GetCreatedAt().Before(snapshot.newestAt.Add(laterVideoMargin)) {
 		snapshot.missingID.CompareAndSwap(nil, &id)
 	}
 }
@@ -156,17 +148,28 @@ func (exporter exporter) checkDeletedS3Video(id videoid.ID) error {
 }
 
 // commitS3Snapshot moves the earlier manifest to the new moment, and only then applies the deferred tombstones.
-func (exporter exporter) commitS3Snapshot(ctx context.Context) error {
+func (exporter exporter) commitS3Snapshot(ctx context.Context) (moment S3Moment, err error) {
 	if !exporter.s3.hasVideos.Load() {
-		return nil
+		return S3Moment{}, nil
 	}
-	if manifest := exporter.earlier; manifest.IsComplete {
-		manifest.S3Time = exporter.s3.time
-		if err := writeManifest(exporter.Directory, manifest); err != nil {
-			return err
+	moment.S3Time = exporter.s3.time
+	for _, id := range exporter.s3.journalIDs {
+		// A marker, or the video of a failed upload, can be gone before it is copied.
+		isCopied, err := hasFile(getVideoPath(exporter.Directory, id))
+		if err != nil {
+			return S3Moment{}, err
+		}
+		if isCopied {
+			moment.S3JournalIDs = append(moment.S3JournalIDs, id.String())
 		}
 	}
-	_, err := copyTombstones(ctx, exporter.Options, listTree(getDeferredTombstoneRoot(exporter.Directory), orderAscending),
+	if manifest := exporter.earlier; manifest.IsComplete {
+		manifest.S3Moment = moment
+		if err := writeManifest(exporter.Directory, manifest); err != nil {
+			return S3Moment{}, err
+		}
+	}
+	_, err = copyTombstones(ctx, exporter.Options, listTree(getDeferredTombstoneRoot(exporter.Directory), orderAscending),
 		func(_ context.Context, id videoid.ID) error { return exporter.moveToDeleted(id) })
-	return err
+	return moment, err
 }

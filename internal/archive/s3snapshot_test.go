@@ -4,6 +4,9 @@ import (
 	"context"
 	"io"
 	"iter"
+	"maps"
+	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,14 +40,21 @@ func newS3Cluster() (cluster *mockCluster, segment, extent videoid.ID) {
 	return cluster, cluster.addS3Video(videoid.MediaTypeS3Journal, 2, 0, 300), cluster.addS3Video(videoid.MediaTypeS3Extent, 3, 1, journal.MarkerBytes)
 }
 
-// changingCluster calls change before it lists the videos.
+// changingCluster calls change before it lists the videos to copy, which follows the listing of the journal.
 type changingCluster struct {
 	*mockCluster
-	change func()
+	change       func()
+	listingCount int
 }
 
-func (cluster changingCluster) ListPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error] {
-	cluster.change()
+func newChangingCluster(source *mockCluster, change func()) *changingCluster {
+	return &changingCluster{mockCluster: source, change: change}
+}
+
+func (cluster *changingCluster) ListPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error] {
+	if cluster.listingCount++; cluster.listingCount == 2 {
+		cluster.change()
+	}
 	return cluster.mockCluster.ListPart(ctx, part)
 }
 
@@ -109,7 +119,7 @@ func TestExportFailsIfS3VideoIsDeletedBeforeItsCopy(t *testing.T) {
 			h := harness{t, t.TempDir()}
 			source, segment, extent := newS3Cluster()
 			deleteOne := func() { source.deleteVideos([]videoid.ID{segment, extent}[index]) }
-			h.checkExport(changingCluster{source, deleteOne}, Summary{Copied: 1}, "collection pause")
+			h.checkExport(newChangingCluster(source, deleteOne), Summary{Copied: 1}, "collection pause")
 			h.checkImport(newEmptyCluster(), Summary{Copied: 1, Tombstones: 1}, "did not finish")
 			h.checkExport(source, Summary{Present: 1, Tombstones: 2, S3Time: getCurrentTime()}, "")
 		}
@@ -125,10 +135,10 @@ func TestExportSurvivesDeletionsThatNoNameDependsOn(t *testing.T) {
 		h.checkExport(source, Summary{Copied: 2, Tombstones: 1, S3Time: getCurrentTime()}, "")
 		marker := source.addS3Video(videoid.MediaTypeS3Journal, 4, 0, journal.MarkerBytes)
 		expectedTime := getCurrentTime()
-		h.checkExport(changingCluster{source, func() {
-			time.Sleep(nodeClockSkew)
+		h.checkExport(newChangingCluster(source, func() {
+			time.Sleep(laterVideoMargin)
 			source.deleteVideos(marker, extent, source.addS3Video(videoid.MediaTypeS3Extent, 5, 0, 100))
-		}}, Summary{Present: 2, Tombstones: 1, S3Time: expectedTime}, "")
+		}), Summary{Present: 2, Tombstones: 1, S3Time: expectedTime}, "")
 		h.requireRestored(Summary{Copied: 2, Tombstones: 1, S3Time: expectedTime}, segment, extent)
 	})
 }
@@ -160,21 +170,62 @@ func TestFirstPartHasAllS3Videos(t *testing.T) {
 	})
 }
 
-type skewedCluster struct {
-	*mockCluster
-	offset time.Duration
+func (h harness) requireS3JournalIDs(expectedIDs ...videoid.ID) {
+	h.Helper()
+	manifest, err := os.ReadFile(GetManifestPath(h.directory))
+	testsupport.RequireSuccess(h.T, err)
+	expected := map[string]bool{}
+	for _, id := range expectedIDs {
+		expected[id.String()] = true
+	}
+	for _, text := range []string{string(manifest), "\uFEFF" + strings.ReplaceAll(string(manifest), "\n", "\r\n")} {
+		if videoIDs, err := ReadS3JournalIDs(strings.NewReader(text)); err != nil || !maps.Equal(videoIDs, expected) {
+			h.Fatalf("videoIDs=%v expected=%v error=%v", videoIDs, expected, err)
+		}
+	}
 }
 
-func (cluster skewedCluster) GetNodeTime(context.Context) (time.Time, error) {
-	return time.Now().Add(cluster.offset).Truncate(time.Second), nil
-}
-
-func TestS3TimeDoesNotFollowASlowExporter(t *testing.T) {
+func TestManifestNamesOnlyTheJournalThatPrecedesTheCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := harness{t, t.TempDir()}
-		source, _, _ := newS3Cluster()
-		expectedTime := getCurrentTime().Add(81 * time.Second)
-		h.checkExport(skewedCluster{source, 80500 * time.Millisecond}, Summary{Copied: 2, Tombstones: 1, S3Time: expectedTime}, "")
-		h.checkExport(skewedCluster{source, -80 * time.Second}, Summary{}, "synchronize")
+		source, segment, _ := newS3Cluster()
+		marker := source.addS3Video(videoid.MediaTypeS3Journal, 4, 0, journal.MarkerBytes)
+		var laterSegment videoid.ID
+		h.checkExport(newChangingCluster(source, func() {
+			source.deleteVideos(marker)
+			laterSegment = source.addS3Video(videoid.MediaTypeS3Journal, 5, 0, 300)
+		}), Summary{Copied: 3, Tombstones: 1, S3Time: getCurrentTime()}, "")
+		h.requireS3JournalIDs(segment)
+
+		lastSegment := source.addS3Video(videoid.MediaTypeS3Journal, 6, 0, 300)
+		source.failures[lastSegment] = client.ErrUnavailable
+		h.checkExport(source, Summary{Present: 3, Failed: 1}, "unavailable")
+		h.requireS3JournalIDs(segment)
+
+		delete(source.failures, lastSegment)
+		h.checkExport(source, Summary{Copied: 1, Present: 3, Tombstones: 2, S3Time: getCurrentTime()}, "")
+		h.requireS3JournalIDs(segment, laterSegment, lastSegment)
 	})
+}
+
+func TestExportNoticesDeletedVideoOfANodeWithAFastClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, _, _ := newS3Cluster()
+		extent := videotest.NewSigner().Issue(videoid.Fields{SizeBytes: 1, CreatedAt: time.Now().Add(time.Hour), MediaType: videoid.MediaTypeS3Extent})
+		source.videos[extent] = []byte{0}
+		harness{t, t.TempDir()}.checkExport(newChangingCluster(source, func() { source.deleteVideos(extent) }), Summary{Copied: 2}, "collection pause")
+	})
+}
+
+func TestUnusableManifestIsRefused(t *testing.T) {
+	for manifest, expectedMessage := range map[string]string{
+		`{"format": "coralreel-export", "version": 2}`:              "needs --until",
+		`{"format": "coralreel-export", "s3_journal_ids": ["abc"]}`: `videoID="abc"`,
+		`{"format": "coralreel-export", "s3_journal_ids": [`:        "unexpected end",
+		`{"s3_journal_ids": []}`:                                    "has format=",
+	} {
+		if _, err := ReadS3JournalIDs(strings.NewReader(manifest)); err == nil || !strings.Contains(err.Error(), expectedMessage) {
+			t.Errorf("manifest=%s error=%v expectedMessage=%q", manifest, err, expectedMessage)
+		}
+	}
 }

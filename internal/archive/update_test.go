@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -48,10 +47,6 @@ type fixedStatCluster struct {
 
 func (cluster fixedStatCluster) Stat(context.Context, string) (client.Video, error) {
 	return client.Video{}, cluster.statErr
-}
-
-func (cluster *mockCluster) GetNodeTime(context.Context) (time.Time, error) {
-	return time.Now().Truncate(time.Second), nil
 }
 
 func (cluster *mockCluster) ConfirmNotDeleted(context.Context, string) error { return nil }

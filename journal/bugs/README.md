@@ -348,7 +348,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A listing failed when a slot moved](export/listing-failed-at-map-change.md)
 - [Open: a refused import can leave its video at risk](export/refused-import-stays-at-risk.md)
 - [A retried or resumed import skipped its demotion](export/retried-import-stayed-hot.md)
-- [An export on a machine with a slow clock restored older S3 names](export/s3-time-used-the-exporters-clock.md)
+- [A wrong clock made an export restore older S3 names](export/export-moment-depended-on-clocks.md)
 - [One stray file stopped an import](export/stray-file-stopped-import.md)
 - [Any 503 passed for the same cluster key](export/unavailable-passed-for-same-key.md)
 - [An export without a collection pause was complete, but lacked extents](export/unpaused-export-lacked-extents.md)

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -47,24 +46,22 @@ func TestS3ExportOfPreviousReleaseIsRestoredAndUpdated(t *testing.T) {
 	}
 	current.runDev("restart", nodeNames...)
 	current.waitUntil(func() error { return putRevision(t.Context(), gateway, "replaced", 2) })
-	var summary archive.Summary
 	// Without a pause, an export fails if the collection overtakes it.
 	current.waitUntil(func() error {
-		output, err := current.tryCommand("export", exportDirectory, "--json")
-		if err != nil {
+		if _, err := current.tryCommand("export", exportDirectory); err != nil {
 			return err
 		}
 		deleted, err := os.ReadDir(filepath.Join(exportDirectory, "deleted"))
 		if !slices.ContainsFunc(deleted, func(entry os.DirEntry) bool { return slices.Contains(extentIDs, entry.Name()) }) {
 			return errors.Join(errors.New("the gateway has collected no exported extent"), err)
 		}
-		return json.Unmarshal([]byte(output), &summary)
+		return nil
 	})
 	current.runDev("down")
 
-	restored := current.restoreS3Export(previousExportDirectory, startTime)
+	restored := current.restoreS3Export(previousExportDirectory, "--until", startTime)
 	restored.requireRevisions(map[string]int{"kept": 1, "replaced": 1})
 	restored.runDev("down")
-	restored = current.restoreS3Export(exportDirectory, summary.S3Time.Format(time.RFC3339Nano))
+	restored = current.restoreS3Export(exportDirectory, "--manifest", archive.GetManifestPath(exportDirectory))
 	restored.requireRevisions(map[string]int{"kept": 1, "replaced": 2})
 }

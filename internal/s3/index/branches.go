@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +23,8 @@ type branchEnds struct {
 }
 
 // readBranchEnds downloads the last segment of each writer among videos. It disregards a segment that has been
-// deleted since the listing, and one that is unreadable and was created after until.
-func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, until time.Time) (branchEnds, error) {
+// deleted since the listing, and one that is unreadable and that options excludes.
+func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, options RebuildOptions) (branchEnds, error) {
 	segments := journal.ListLastSegments(videos)
 	states := make([]segmentState, len(segments))
 	errs := make([]error, len(segments))
@@ -49,14 +48,14 @@ func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, un
 		case err == nil:
 			ends.branches = append(ends.branches, journal.Branch{Header: segment.Header, Lineage: states[segmentIndex].Lineage})
 			ends.states[segment.BatchID] = states[segmentIndex]
-		case errors.Is(err, client.ErrDeleted) || isUnreadable(err) && isCreatedAfter(segment.ID, until):
+		case errors.Is(err, client.ErrDeleted) || isUnreadable(err) && options.excludesID(segment.ID):
 			skippedIDs[segment.ID] = true
 		default:
 			return branchEnds{}, err
 		}
 	}
 	if len(skippedIDs) > 0 {
-		return s.readBranchEnds(ctx, s.listRemainingSegments(ctx, videos, skippedIDs), until)
+		return s.readBranchEnds(ctx, s.listRemainingSegments(ctx, videos, skippedIDs), options)
 	}
 	undecided := slices.Clone(ends.branches)
 	for branchIndex := range undecided {
@@ -86,10 +85,10 @@ func (e branchEnds) selectBranches(options RebuildOptions) ([]journal.Branch, er
 		return journal.SelectBranches(e.undecidedBranches, options.KeptBranch)
 	}
 	selected, err := journal.SelectBranches(e.branches, "")
-	if err != nil || options.Until.IsZero() {
+	if err != nil || !options.hasLimit() {
 		return selected, err
 	}
-	// Batches before this Until that an earlier one has discarded were a mistake, or are now part of a complete export.
+	// Batches before this limit that an earlier one has discarded were a mistake, or are now part of a complete export.
 	chosen := selected[0]
 	chosen.Lineage.Discarded = nil
 	if len(branchEnds{branches: e.undecidedBranches}.listUncoveredChanges(chosen)) > 0 {
@@ -106,11 +105,11 @@ func (e branchEnds) buildLineage(last journal.Branch, options RebuildOptions) jo
 	for _, branch := range e.branches {
 		lineage.Discarded = lineage.Discarded.Merge(branch.Lineage.Discarded...)
 		end := branch.GetPosition()
-		// The takeover will fence a batch in progress. That does not hold in the source of an import, which needs Until.
-		if options.Until.IsZero() {
+		// The takeover will fence a batch in progress. That does not hold in the source of an import, which needs a limit.
+		if !options.hasLimit() {
 			end.Sequence++
 		}
-		if options.Until.IsZero() && (options.KeptBranch == "" || branch.BatchID == last.BatchID) {
+		if !options.hasLimit() && (options.KeptBranch == "" || branch.BatchID == last.BatchID) {
 			lineage = lineage.Supersede(branch.Lineage.Superseded...).Supersede(end)
 		} else {
 			lineage.Discarded = lineage.Discarded.Merge(branch.Lineage.Superseded...).Merge(end)

@@ -123,7 +123,7 @@ func (c *consistencyCheck) checkBranches(ctx context.Context) error {
 	if c.inventory.foreignCount > 0 {
 		c.addProblem("the store has journal videos of another names.key: foreignCount=%d", c.inventory.foreignCount)
 	}
-	ends, err := c.readBranchEnds(ctx, c.inventory.videos, time.Time{})
+	ends, err := c.readBranchEnds(ctx, c.inventory.videos, RebuildOptions{})
 	if isUnreadable(err) {
 		c.addProblem("%v: run `coralreel-s3 checkpoint`", err)
 		return nil

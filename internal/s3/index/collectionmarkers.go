@@ -58,13 +58,13 @@ func (x *Index) fenceWithoutBatch(ctx context.Context, database verifiedDatabase
 	return x.checkMarkers(ctx, current.listConfirmedIDs(), x.store.ConfirmNotDeleted)
 }
 
-// planRebuild adds the collection markers to the plan of a rebuild with a time. If one is deleted, collection may have
+// planRebuild adds the collection markers to the plan of a rebuild with a limit. If one is deleted, collection may have
 // overtaken the listing, so the plan is made again after the search.
 func (s *storage) planRebuild(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
 	var ownerMarkerIDs, markerIDs []string
 	for {
 		p, err := s.planRebuildOnce(ctx, options)
-		if err != nil || options.Until.IsZero() {
+		if err != nil || !options.hasLimit() {
 			return p, err
 		}
 		hasDeletions := false

@@ -88,3 +88,60 @@ func TestOrphanDeletionOutdatesARebuiltCopy(t *testing.T) {
 		requireError(t, err, ErrStaleDatabase)
 	})
 }
+
+// listJournalIDs is the first listing of an export.
+func (f *fixture) listJournalIDs() map[string]bool {
+	inventory, err := f.readInventory(f.t.Context(), nil)
+	requireSuccess(f.t, err)
+	return inventory.collectVideoIDs()
+}
+
+func TestManifestFixesTheRestoredMomentWithoutAClock(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		source.putObject("key", "old")
+		source.putObject("other", "old")
+		source.putObject("key", "exported")
+		listedIDs, lastSequence := source.listJournalIDs(), source.getHead().Applied.Sequence
+		source.putObject("key", "later")
+		destination := newEmptyCluster(t)
+		destination.importVideos(source)
+		// A listing misses the videos that are created behind its position.
+		for _, segment := range source.listJournalVideos(journal.KindSegment) {
+			if segment.Sequence == lastSequence-1 {
+				delete(listedIDs, segment.ID)
+			}
+		}
+		restored := destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: listedIDs}, nil))
+		restored.requireText("key", "exported")
+		restored.requireText("other", "old")
+		restored.putObject("new", "text")
+		restored.requireEqualRebuild()
+	})
+}
+
+func TestListedMarkerSelectsTheParentOfItsBatch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		source.putObject("key", "old")
+		listedIDs := source.listJournalIDs()
+		source.putObject("key", "exported")
+		source.putObject("key", "later")
+		markerIDs := source.getHead().MarkerIDs
+		listedIDs[markerIDs[len(markerIDs)-1]] = true
+		destination := newEmptyCluster(t)
+		destination.importVideos(source)
+		destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: listedIDs}, nil)).requireText("key", "exported")
+	})
+}
+
+func TestRebuildRefusesAnImportThatLacksTheLastSegment(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		source.putObject("key", "old")
+		destination := newEmptyCluster(t)
+		destination.importVideos(source)
+		source.putObject("key", "new")
+		destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: source.listJournalIDs()}, errIncompleteImport)
+	})
+}

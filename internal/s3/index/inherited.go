@@ -58,7 +58,7 @@ func (p *rebuildPlan) inheritLastBatch(ctx context.Context) error {
 		return err // Journal version 2 names no marker.
 	}
 	_, isRetained := p.markers[parent.State.NextMarkerID]
-	if isRetained && p.options.Until.IsZero() && !slices.Contains(p.unreadableIDs, parent.State.NextMarkerID) {
+	if isRetained && !p.options.hasLimit() && !slices.Contains(p.unreadableIDs, parent.State.NextMarkerID) {
 		p.replay.Segments = p.replay.Segments[:len(p.replay.Segments)-1]
 		p.state = p.buildState(journal.Branch{Header: p.replay.Segments[len(p.replay.Segments)-1].Header, Lineage: parent.State.Lineage})
 		return nil

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -135,15 +134,10 @@ func hasMarkerSize(videoID string) bool {
 	return parseVideoID(videoID).GetSizeBytes() == int64(journal.MarkerBytes)
 }
 
-// isCreatedAfter is false for every video if until is the zero value.
-func isCreatedAfter(videoID string, until time.Time) bool {
-	return !until.IsZero() && parseVideoID(videoID).GetCreatedAt().After(until)
-}
-
-// requireReadable fails for an unreadable video that may be a segment, unless it was created after until.
-func (inventory journalInventory) requireReadable(until time.Time) error {
+// requireReadable fails for an unreadable video that may be a segment, unless options excludes it.
+func (inventory journalInventory) requireReadable(options RebuildOptions) error {
 	for _, videoID := range slices.Sorted(maps.Keys(inventory.unreadableErrors)) {
-		if !hasMarkerSize(videoID) && !isCreatedAfter(videoID, until) {
+		if !hasMarkerSize(videoID) && !options.excludesID(videoID) {
 			return inventory.unreadableErrors[videoID]
 		}
 	}

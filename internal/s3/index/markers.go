@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -76,10 +75,10 @@ func (s *storage) requireAllBatches(ctx context.Context, current head) error {
 		}
 		maps.DeleteFunc(inventory.unreadableErrors, func(videoID string, _ error) bool { return knownIDs[videoID] })
 	}
-	if err := inventory.requireReadable(time.Time{}); err != nil {
+	if err := inventory.requireReadable(RebuildOptions{}); err != nil {
 		return err
 	}
-	ends, err := s.readBranchEnds(ctx, inventory.videos, time.Time{})
+	ends, err := s.readBranchEnds(ctx, inventory.videos, RebuildOptions{})
 	if err == nil && len(ends.listUncoveredChanges(current.getBranch())) > 0 {
 		return fmt.Errorf("%w with --replace", ErrStaleDatabase)
 	}

@@ -16,22 +16,8 @@ import (
 var (
 	errConcurrentWriter = errors.New("a gateway or a command has written to the index during the rebuild: stop it, and rebuild again")
 	errMissingExtent    = errors.New("the cluster lacks the bytes of a restored row")
+	errIncompleteImport = errors.New("the cluster lacks a journal video of the export: complete its import")
 )
-
-// RebuildOptions are the optional parameters of Rebuild.
-type RebuildOptions struct {
-	// ShouldReplace allows a rebuild over an index that is not known to be stale.
-	ShouldReplace bool
-	// SkipsUnreadableMarkers allows a rebuild although the store has lost a marker. No name depends on one.
-	SkipsUnreadableMarkers bool
-	// AllowsMissingExtents allows a rebuild although the store lacks the bytes of some rows.
-	AllowsMissingExtents bool
-	// Until, if set, discards the batches after that time. The journal in an export needs it, because it
-	// has only some of the segments that were written during the export.
-	Until time.Time
-	// KeptBranch, if set, names the branch to restore, and discards the others.
-	KeptBranch string
-}
 
 // RebuildReport describes a rebuilt index.
 type RebuildReport struct {
@@ -241,8 +227,8 @@ func (p *rebuildPlan) countMissingExtents(ctx context.Context, q sqldb.Querier) 
 					continue
 				}
 				if extent := describeExtent(scannedRow.Key, videoID); !p.options.AllowsMissingExtents {
-					return fmt.Errorf("%w: key=%q uploadID=%q videoID=%s: choose another --until, such as the s3_time of an export, "+
-						"or pass --allow-missing-extents",
+					return fmt.Errorf("%w: key=%q uploadID=%q videoID=%s: after an import, pass the export's --manifest; "+
+						"otherwise choose another --until, or pass --allow-missing-extents",
 						errMissingExtent, extent.Key, extent.UploadID, videoID)
 				}
 				missingCount++

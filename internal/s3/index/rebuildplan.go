@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -39,7 +38,8 @@ type rebuildPlan struct {
 func (s *storage) planRebuildOnce(ctx context.Context, options RebuildOptions) (*rebuildPlan, error) {
 	p := &rebuildPlan{storage: s, options: options}
 	steps := []func(context.Context) error{
-		p.listJournal, p.confirmMarkers, p.detectWriter, p.selectReplay, p.inheritLastBatch, p.deriveVersion2Tiebreakers, p.limitOrphanCutoff,
+		p.listJournal, p.requireExportedVideos, p.confirmMarkers, p.detectWriter, p.selectReplay,
+		p.inheritLastBatch, p.deriveVersion2Tiebreakers, p.limitOrphanCutoff,
 	}
 	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
@@ -58,11 +58,28 @@ func (p *rebuildPlan) listJournal(ctx context.Context) (err error) {
 	if len(p.inventory.videos) == 0 && p.inventory.foreignCount > 0 {
 		return ErrWrongKey
 	}
-	p.ends, err = p.readBranchEnds(ctx, p.inventory.videos, p.options.Until)
+	p.ends, err = p.readBranchEnds(ctx, p.inventory.videos, p.options)
 	if err == nil && len(p.ends.branches) == 0 {
-		return cmp.Or(p.inventory.requireReadable(time.Time{}), journal.ErrEmpty)
+		return cmp.Or(p.inventory.requireReadable(RebuildOptions{}), journal.ErrEmpty)
 	}
 	return err
+}
+
+// requireExportedVideos keeps an import that lacks the last segments from restoring earlier names than the export's.
+func (p *rebuildPlan) requireExportedVideos(ctx context.Context) error {
+	if p.options.ExportedIDs == nil {
+		return nil
+	}
+	listedIDs := p.inventory.collectVideoIDs()
+	unlistedIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(p.options.ExportedIDs)), func(videoID string) bool {
+		return listedIDs[videoID] || hasMarkerSize(videoID)
+	})
+	for videoIndex, err := range checkVideos(ctx, unlistedIDs, p.store.Stat) {
+		if err != nil && !errors.Is(err, client.ErrDeleted) {
+			return fmt.Errorf("%w: videoID=%s: %w", errIncompleteImport, unlistedIDs[videoIndex], err)
+		}
+	}
+	return p.inventory.requireReadable(p.options)
 }
 
 // listMarkerCandidates returns the listed markers that a batch or a takeover may still delete, and those that the
@@ -113,12 +130,12 @@ func (p *rebuildPlan) confirmMarkers(ctx context.Context) error {
 		case !isUnreadable(readErr):
 			return readErr
 		// An export lacks the markers that were retired while it ran.
-		case errors.Is(readErr, client.ErrDeleted) || !listedIDs[markerID] && !p.options.Until.IsZero():
+		case errors.Is(readErr, client.ErrDeleted) || !listedIDs[markerID] && p.options.hasLimit():
 			delete(p.markers, markerID)
 		case p.options.SkipsUnreadableMarkers || !p.mayProveEnd(markerID):
 			p.unreadableIDs = append(p.unreadableIDs, markerID)
 		default:
-			return fmt.Errorf("%w: %w: after an import, pass --until; if the cluster has lost it, pass --skip-unreadable-markers",
+			return fmt.Errorf("%w: %w: after an import, pass --manifest; if the cluster has lost it, pass --skip-unreadable-markers",
 				errUnreadableMarker, readErr)
 		}
 	}
@@ -162,7 +179,7 @@ func (p *rebuildPlan) detectWriter(ctx context.Context) error {
 		_, isMarker := p.markers[videoID]
 		p.isOutdated = p.isOutdated || !knownIDs[videoID] && !isMarker
 	}
-	return p.inventory.requireReadable(p.options.Until)
+	return p.inventory.requireReadable(p.options)
 }
 
 func (p *rebuildPlan) addMarkers(ctx context.Context) error {
@@ -182,9 +199,9 @@ func (p *rebuildPlan) addMarkers(ctx context.Context) error {
 
 func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 	videos, ends := p.inventory.videos, p.ends
-	if until := p.options.Until; !until.IsZero() {
-		videos = journal.SelectUntil(videos, until.UnixMilli())
-		ends, err = p.readBranchEnds(ctx, videos, until)
+	if p.options.hasLimit() {
+		videos = journal.SelectWithAncestors(videos, p.options.includesVideo)
+		ends, err = p.readBranchEnds(ctx, videos, p.options)
 		if err != nil {
 			return err
 		}
@@ -198,7 +215,7 @@ func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 		err = cmp.Or(err, p.checkEnd(videos, ends, branch))
 		if err == nil {
 			_, hasOwnerMarker := p.markers[ends.states[branch.BatchID].OwnerMarkerID]
-			p.isExact = (hasOwnerMarker || p.hasOnlyVersion2Markers()) && p.options.Until.IsZero() && p.options.KeptBranch == ""
+			p.isExact = (hasOwnerMarker || p.hasOnlyVersion2Markers()) && !p.options.hasLimit() && p.options.KeptBranch == ""
 			p.state = p.buildState(branch)
 			return nil
 		}
@@ -209,8 +226,8 @@ func (p *rebuildPlan) selectReplay(ctx context.Context) (err error) {
 	case p.isOutdated:
 		return fmt.Errorf("%w: %w", errConcurrentWriter, err)
 	default:
-		return fmt.Errorf("%w: run `coralreel-s3 checkpoint` if you have the database, or pass --until with an earlier time, "+
-			"which after an import is the export's s3_time", err)
+		return fmt.Errorf("%w: after an import, pass the export's --manifest; otherwise run `coralreel-s3 checkpoint` "+
+			"if you have the database, or pass --until with an earlier time", err)
 	}
 }
 
@@ -221,7 +238,7 @@ func (p *rebuildPlan) checkEnd(videos []journal.Video, ends branchEnds, branch j
 	}
 	// Only a takeover deletes the next marker without a segment, and it deletes the owner marker first.
 	_, hasOwnerMarker := p.markers[ends.states[branch.BatchID].OwnerMarkerID]
-	mayBeLast := p.isOutdated || !p.options.Until.IsZero() || !hasOwnerMarker
+	mayBeLast := p.isOutdated || p.options.hasLimit() || !hasOwnerMarker
 	for _, video := range videos {
 		// A marker proves that the parent of its batch was durable.
 		isLater := video.Kind == journal.KindMarker && video.Epoch >= branch.Epoch && video.Sequence-1 > branch.Sequence

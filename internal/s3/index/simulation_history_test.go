@@ -88,7 +88,7 @@ func (s *simulation) planDurableReplay() (journal.Replay, error) {
 		_, isUnacknowledged := s.unacknowledgedVideoIDs.Load(video.ID)
 		return isUnacknowledged
 	})
-	ends, err := s.readBranchEnds(context.Background(), videos, time.Time{})
+	ends, err := s.readBranchEnds(context.Background(), videos, RebuildOptions{})
 	requireSuccess(s.t, err)
 	candidates, err := journal.SelectBranches(ends.branches, "")
 	if err != nil {

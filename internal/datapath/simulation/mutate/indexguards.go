@@ -164,7 +164,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index drops no branch with changes", indexDirectory + "branches.go",
-			"if err != nil || options.Until.IsZero() {\n\t\treturn selected, err", "if _ = err; true {\n\t\treturn e.branches[:1], nil",
+			"if err != nil || !options.hasLimit() {\n\t\treturn selected, err", "if _ = err; true {\n\t\treturn e.branches[:1], nil",
 			"TestRebuildRefusesTwoBranchesWithChanges",
 		},
 		{

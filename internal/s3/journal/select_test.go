@@ -13,7 +13,8 @@ func TestSelectUntilKeepsAncestorsWithLaterTimes(t *testing.T) {
 		}})
 	}
 	for untilMillis, expectedCount := range map[int64]int{9: 0, 18: 1, 20: 4, 21: 5, 40: 6} {
-		if selected := SelectUntil(videos, untilMillis); !reflect.DeepEqual(selected, videos[:expectedCount]) {
+		isEarlier := func(video Video) bool { return video.UnixMillis <= untilMillis }
+		if selected := SelectWithAncestors(videos, isEarlier); !reflect.DeepEqual(selected, videos[:expectedCount]) {
 			t.Errorf("untilMillis=%d selectedCount=%d expectedCount=%d", untilMillis, len(selected), expectedCount)
 		}
 	}
