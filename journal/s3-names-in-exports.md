@@ -29,7 +29,7 @@ Markers are exempt, because each batch deletes one even during a pause, and no n
 
 ## Cost
 
-- A second listing of the videos and of the tombstones, only in a cluster with S3 videos.
+- A second listing of the videos, and in a cluster with S3 videos of the tombstones too.
 - The check is conservative. Without a pause, it also fails for a video that had lost its last name before T.
 - One process exports all S3 videos: `--part` divides only the others.
 - The manifest, and the exporter's memory, take about 110 bytes for each journal video.

@@ -44,8 +44,7 @@ func isS3Content(id videoid.ID) bool {
 // and the ancestors and extents of each of its segments exist when it returns.
 func (exporter exporter) listS3Journal(ctx context.Context) error {
 	snapshot := exporter.s3
-	// A batch deletes a marker before it is acknowledged, so a source without an S3 tombstone has no names.
-	if snapshot.hasVideos.Load() {
+	if exporter.takesS3Videos() {
 		for id, err := range exporter.listSource(ctx, exporter.source.ListPart) {
 			if err != nil {
 				return fmt.Errorf("list the S3 journal: %w", err)
@@ -71,11 +70,13 @@ func (snapshot *s3Snapshot) recordMissing(id videoid.ID) {
 	}
 }
 
-// listSource yields what list has for this run. The first part takes all S3 videos, because parts that run at
-// different times share no moment.
+// takesS3Videos holds for the first part, which takes all of them: parts that run at different times share no moment.
+func (exporter exporter) takesS3Videos() bool { return exporter.Part.Index == 0 }
+
+// listSource yields what list has for this run.
 func (exporter exporter) listSource(ctx context.Context, list func(context.Context, client.Part) iter.Seq2[client.Video, error],
 ) iter.Seq2[videoid.ID, error] {
-	listedPart, takesS3Videos := exporter.Part, exporter.Part.Index == 0
+	listedPart, takesS3Videos := exporter.Part, exporter.takesS3Videos()
 	if takesS3Videos {
 		listedPart = videoid.Part{}
 	}

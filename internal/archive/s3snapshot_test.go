@@ -229,3 +229,12 @@ func TestUnusableManifestIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestNamesTheJournalOfAnIndexWhoseTombstonesHaveExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, source := harness{t, t.TempDir()}, newEmptyCluster()
+		segment := source.addS3Video(videoid.MediaTypeS3Journal, 1, 0, 300)
+		h.checkExport(source, Summary{Copied: 1, S3Time: getCurrentTime()}, "")
+		h.requireS3JournalIDs(segment)
+	})
+}

@@ -11,6 +11,7 @@ The rebuild also refuses a cluster that lacks a listed video, as after an interr
 
 **What failed.** The first fix took the later of the exporter's time and a node's, and made the manual demand clocks within 3 s. A gateway that was ahead of both
 still shifted the moment, and the export cannot see its time, because the journal is encrypted.
+The second version skipped the first listing in a cluster without an S3 tombstone, but those of an idle index expire.
 
 | Not chosen | Why |
 | --- | --- |
