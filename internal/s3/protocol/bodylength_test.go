@@ -44,7 +44,7 @@ func TestFormNeedsABoundaryAfterItsFileButNoLineEnd(t *testing.T) {
 	}
 	ending := formatFormPart(`name="submit"`, "a") + "--b--"
 	for _, content := range contents {
-		for end := range len("--b") {
+		for end := range len(ending) {
 			f.expectReply(sendForm(content, ending[:end]), http.StatusBadRequest, "MalformedPOSTRequest")
 		}
 	}

@@ -80,7 +80,8 @@ func replaceFormFile(request *fasthttp.RequestCtx) error {
 	}
 	raw.isRecording = false
 	body := verifyHeaderDigests(request, io.MultiReader(bytes.NewReader(raw.formPrefix), raw))
-	parts := multipart.NewReader(body, findFormBoundary(request))
+	// The parser reports the end of its input within a part's header as io.EOF, like the closing boundary.
+	parts := multipart.NewReader(io.MultiReader(body, strings.NewReader(finalLineEnd), truncatedFormReader{}), findFormBoundary(request))
 	file := &formFile{MpFileReader: form.FileRdr, body: body, parts: parts, proposedBytes: form.ProposedSize}
 	if err := file.findContent(form.Fields); err != nil {
 		return convertFormError(err)
@@ -90,6 +91,11 @@ func replaceFormFile(request *fasthttp.RequestCtx) error {
 	request.SetUserValue(string(utils.ContextKeyObjectPostResult), form)
 	return nil
 }
+
+// truncatedFormReader follows the body of a form, so that only a closing boundary ends the form without an error.
+type truncatedFormReader struct{}
+
+func (truncatedFormReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 
 // formFile reads the field "file". It returns io.EOF only once the rest of the form is valid too.
 type formFile struct {
