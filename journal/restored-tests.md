@@ -6,7 +6,7 @@ An independent review listed the tests whose limit, timing or workload had chang
 | --- | --- | --- |
 | `TestStartOvertakesViewsAndVerifications`, `TestStartWaitsForOneRequestOfASaturatedDisk` | A start could wait for two requests instead of one, and the second test's load had become background work | Restored. The disk queue again reserves its last slot for starts, however many views wait. A saturated hard disk then idles during each wake-up of the process |
 | `TestOnlyLargeUploadsArePacedAndOnlyWhileViewersWait` | 450 instead of 400 ms | Restored. A paced upload starts at 28 instead of 24 MiB/s, and the target delay stays 2 ms |
-| `TestCatchUpSurvivesCrashAtEachMessage` | Four crash points instead of eight | Restored. The catch-up of one slot now has only four messages, which was the reason, but the other has more. The points five to eight therefore crash a node only in that one |
+| `TestCatchUpSurvivesCrashAtEachMessage` | Four crash points instead of eight | Restored. The catch-up of one slot now has only four messages, which was the reason, but the other has more. The points five to eight therefore crash a node only in that one, where the test requires them |
 | `TestSlowestReadOfEachIntervalIsLogged` | The check before the interval's end | Restored under the log's mutex, beside the check of the timestamp |
 | `TestReleaseUnderOldSlotListDropsNothing` | It blocks the holders' own commits | It stays, because a holder may now finish the demotion, and then rightly drops the replica. `TestDemotionWhoseCoordinatorCrashesDuringADrainLosesNothing` has the earlier faults under the simulation's oracles |
 | The S3 index's simulation | It stopped the gateways before a rebuild, and showed deletions at once | Rebuilds run beside gateways and each other, and `Stat` lags by 5 s. Only a rebuild's transaction takes simulated time |

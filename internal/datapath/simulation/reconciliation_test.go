@@ -99,8 +99,8 @@ func TestCatchUpSendsNoSketchBeforeUpgradeIsFinalized(t *testing.T) {
 // The receiver of one message of a reconciliation crashes, and restarts a second later.
 func TestCatchUpSurvivesCrashAtEachMessage(t *testing.T) {
 	t.Parallel()
-	const minMessageCount = 4 // The catch-up of one of the slots has no more.
-	for stepNumber := int64(1); stepNumber <= 8; stepNumber++ {
+	messageCounts := map[int]int64{1: 8, 3: 4} // By slot.
+	for stepNumber := int64(1); stepNumber <= messageCounts[1]; stepNumber++ {
 		t.Run(fmt.Sprintf("step=%d", stepNumber), func(t *testing.T) {
 			simulateLaggingSlots(t, clustermap.FormatVersion2, func(cluster *cluster, slot int) {
 				missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)
@@ -119,7 +119,7 @@ func TestCatchUpSurvivesCrashAtEachMessage(t *testing.T) {
 					return true
 				})
 				cluster.requireCatchUp(cluster.getHolder(slot), missedIDs, deletedIDs)
-				if stepCount.Load() < min(stepNumber, minMessageCount) {
+				if stepCount.Load() < min(stepNumber, messageCounts[slot]) {
 					cluster.t.Fatalf("stepCount=%d is below stepNumber=%d", stepCount.Load(), stepNumber)
 				}
 				if stepCount.Load() >= stepNumber {
