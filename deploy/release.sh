@@ -13,9 +13,23 @@ architecture="$(go env GOARCH)"
 SOURCE_DATE_EPOCH="$(git log -1 --format=%ct)"
 export SOURCE_DATE_EPOCH
 
-# copy_documentation DIRECTORY copies the manual and the configurations to which it links.
+# list_link_targets prints the files to which the Markdown files link.
+list_link_targets() {
+	local page target
+	git grep --only-matching --perl-regexp '\]\(\K[^)#:]+' -- '*.md' | while IFS=: read -r page target; do
+		page="./$page"
+		if [[ -f "${page%/*}/$target" ]]; then
+			echo "${page%/*}/$target"
+		fi
+	done | xargs --delimiter '\n' realpath --relative-to=.
+}
+
+# copy_documentation DIRECTORY copies the manual, the configurations, and every file to which those pages link.
 copy_documentation() {
-	git ls-files -z -- '*.md' ':!journal' docs deploy ':!deploy/debian' ':!deploy/release.sh' | xargs -0 cp --parents -t "$1"
+	{
+		git ls-files -- '*.md' docs deploy ':!deploy/debian' ':!deploy/release.sh'
+		list_link_targets
+	} | sort --unique | xargs --delimiter '\n' cp --parents -t "$1"
 }
 
 build_archive() {
