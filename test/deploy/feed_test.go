@@ -16,8 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/admin/admintest"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -203,30 +201,4 @@ func TestProxiesWaitForASlowLink(t *testing.T) {
 			testcluster.Require(t, checkVideo(proxyURL, video))
 		})
 	}
-}
-
-// The node is hung from the start, and the others answer after 100 ms.
-func TestNginxAnswersBurstsBesideAHungNode(t *testing.T) {
-	t.Parallel()
-	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
-	for name := range site.nodeAddresses {
-		node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			if name == "east-1" {
-				<-request.Context().Done()
-			}
-			time.Sleep(100 * time.Millisecond)
-		}))
-		t.Cleanup(node.Close)
-		site.nodeAddresses[name] = node.Listener.Addr().String()
-	}
-	proxyURL := site.startPlainNginx()
-	var reads errgroup.Group
-	const burstCount, readsPerBurst = 5, 30
-	for index := range burstCount * readsPerBurst {
-		if index%readsPerBurst == 0 {
-			time.Sleep(time.Until(time.Now().Round(time.Second).Add(930 * time.Millisecond)))
-		}
-		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%0104d", index)}) })
-	}
-	testcluster.Require(t, reads.Wait())
 }

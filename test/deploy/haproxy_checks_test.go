@@ -5,6 +5,7 @@ package deploy
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ func TestHAProxyLimitsTheHandshakesOfHealthChecks(t *testing.T) {
 	}, func(string, http.ResponseWriter, *http.Request) {})
 	startTime := time.Now()
 	// Two threads can each take a server's last connection, because HAProxy 2.6 checks maxconn without a lock.
-	site.startHAProxy(" ssl crt", " #", "verify required", "verify none #", "user haproxy\n    group haproxy", "nbthread 1")
+	site.startHAProxy(slices.Concat(singleThread, []string{" ssl crt", " #", "verify required", "verify none #"})...)
 	waitUntilAtLeast(t, &handshakeCount, 3)
 	if duration := time.Since(startTime); duration < connectTimeout {
 		t.Errorf("a third handshake began after duration=%s, beside two others", duration)

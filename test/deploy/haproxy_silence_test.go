@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -180,30 +181,20 @@ func TestHAProxyEndsAnUploadOnAHungNode(t *testing.T) {
 	nodes.checkWriteEnds(newMockSite(t, nodes.serveRequest).withMockRoutes().startPlainHAProxy(), http.MethodPost, 30, 5*time.Second)
 }
 
-// One client connection sends them all, so HAProxy could reuse a connection to each node.
+// One client connection sends them all, so HAProxy could reuse a connection to each node. No health check removes the hung one.
 func TestHAProxySendsNoUploadToAHungTLSNode(t *testing.T) {
 	t.Parallel()
 	nodes := &hangingNodes{t: t, regionsStatus: http.StatusOK}
-	proxyURL := "http://" + newTLSMockSite(t, nodes.blockIfHung, nodes.serveRequest).startHAProxy(" ssl crt", " #", "verify required", "verify none #")
-	sendUploads := func() (err error) {
-		for index := 0; index < 20 && err == nil; index++ {
-			_, err = tryFindAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
+	proxyURL := "http://" + newTLSMockSite(t, nodes.blockIfHung, nodes.serveRequest).withSlowTimers().
+		startHAProxy(slices.Concat(noCheckTimeouts, []string{" ssl crt", " #", "verify required", "verify none #"})...)
+	sendUploads := func() {
+		for index := range 20 {
+			findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
 		}
-		return err
 	}
-	// On a busy machine every handshake may exceed 700 ms, so each attempt is a new hang.
-	testcluster.WaitUntil(t, "20 uploads succeed beside a hung node", func() error {
-		nodes.hungNodeName.Store(nil)
-		if err := sendUploads(); err != nil {
-			return err
-		}
-		nodeName, err := tryFindAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")
-		if err != nil {
-			return err
-		}
-		nodes.hungNodeName.Store(&nodeName)
-		return sendUploads()
-	})
+	sendUploads()
+	nodes.hungNodeName.Store(new(findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")))
+	sendUploads()
 }
 
 // A stall moves a read, but it must not end an upload, whose client could not know the result.

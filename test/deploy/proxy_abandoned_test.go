@@ -113,13 +113,11 @@ func TestHAProxyEndsAnUploadWhenItsClientCloses(t *testing.T) {
 func TestHAProxyAnswersOtherRequestsAfterAHalfClose(t *testing.T) {
 	t.Parallel()
 	const bodyBytes = 8 << 20
-	var checkCount atomic.Int64
 	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
-		if checkCount.Add(1); strings.HasPrefix(request.URL.Path, "/v1/") && wait.Sleep(request.Context(), 100*time.Millisecond) {
+		if strings.HasPrefix(request.URL.Path, "/v1/") && wait.Sleep(request.Context(), 100*time.Millisecond) {
 			_, _ = writer.Write(make([]byte, bodyBytes))
 		}
-	}).startPlainHAProxy()
-	waitUntilAtLeast(t, &checkCount, 30)
+	}).startPlainHAProxy(noTimers...)
 	for _, request := range []string{
 		"GET " + mockVideoPath + " HTTP/1.1\r\nHost: videos\r\n\r\n",
 		"POST /v1/videos HTTP/1.1\r\nHost: videos\r\nContent-Length: 1\r\n\r\na",

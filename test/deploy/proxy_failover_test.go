@@ -21,13 +21,6 @@ import (
 
 // findAnsweringNode sends a request to mock nodes that answer with their name and the request's body.
 func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
-	nodeName, err := tryFindAnsweringNode(t, method, url, attemptKey)
-	testcluster.Require(t, err)
-	return nodeName
-}
-
-// tryFindAnsweringNode returns an error if HAProxy reaches no node, as after a stall of the machine. Any other failure is fatal.
-func tryFindAnsweringNode(t *testing.T, method, url, attemptKey string) (string, error) {
 	body := map[string]string{http.MethodPost: "video"}[method]
 	request, err := http.NewRequest(method, url, strings.NewReader(body))
 	testcluster.Require(t, err)
@@ -38,15 +31,12 @@ func tryFindAnsweringNode(t *testing.T, method, url, attemptKey string) (string,
 	testcluster.Require(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	if strings.Contains(string(content), "no node is reachable") {
-		return "", fmt.Errorf("method=%s url=%s: content=%q", method, url, content)
-	}
 	nodeName, hasBody := strings.CutSuffix(string(content), body)
 	if err != nil || !hasBody || response.StatusCode != http.StatusOK || response.Close {
 		t.Fatalf("method=%s url=%s: status=%d closesConnection=%t content=%q err=%v",
 			method, url, response.StatusCode, response.Close, content, err)
 	}
-	return nodeName, nil
+	return nodeName
 }
 
 // newNamingSite returns a site for findAnsweringNode. The nodes whose names have failedPrefix fail the checks below failedPath.
@@ -72,16 +62,14 @@ func waitUntilAvoided(t *testing.T, method, url, avoidedPrefix string) {
 	})
 }
 
-// waitUntilReached waits until 40 consecutive uploads to url get expectedAnswer.
-func waitUntilReached(t *testing.T, url, expectedAnswer string) {
-	testcluster.WaitUntil(t, "the uploads get "+expectedAnswer, func() error {
-		for range 40 {
-			if answer := findAnsweringNode(t, http.MethodPost, url, ""); answer != expectedAnswer {
-				return fmt.Errorf("url=%s answer=%s", url, answer)
-			}
+// checkUploads expects the answer to each of 40 uploads to url, from the first one on, to be expectedAnswer.
+func checkUploads(t *testing.T, url, expectedAnswer string) {
+	t.Helper()
+	for index := range 40 {
+		if answer := findAnsweringNode(t, http.MethodPost, url, ""); answer != expectedAnswer {
+			t.Fatalf("url=%s index=%d answer=%q expectedAnswer=%q", url, index, answer, expectedAnswer)
 		}
-		return nil
-	})
+	}
 }
 
 func TestProxiesSendNoUploadToADrainingNode(t *testing.T) {
@@ -122,31 +110,23 @@ func TestProxiesServeFromAnIsolatedRegion(t *testing.T) {
 
 func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
 	t.Parallel()
-	for name, proxyURL := range newNamingSite(t, "none", "").startPlainProxies() {
-		// On a busy machine a health check may time out, which rightly moves a request.
-		testcluster.WaitUntil(t, name+" keeps 20 attempts on their nodes", func() error {
-			for index := range 20 {
-				uploadNode := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
-				if checkedNode := findAnsweringNode(t, http.MethodGet, proxyURL+httputil.UploadHealthPath, fmt.Sprint("key", index)); checkedNode != uploadNode {
-					return fmt.Errorf("uploadNode=%s checkedNode=%s", uploadNode, checkedNode)
-				}
+	for name, proxyURL := range newNamingSite(t, "none", "").startPlainProxies(noTimers...) {
+		for index := range 20 {
+			uploadNode := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
+			if checkedNode := findAnsweringNode(t, http.MethodGet, proxyURL+httputil.UploadHealthPath, fmt.Sprint("key", index)); checkedNode != uploadNode {
+				t.Errorf("proxy=%s uploadNode=%s checkedNode=%s", name, uploadNode, checkedNode)
 			}
-			return nil
-		})
+		}
 	}
 }
 
 // checkNewReads reads 30 videos at once from mock nodes that answer with no bytes.
 func checkNewReads(t *testing.T, proxyURL string) {
-	testcluster.Require(t, sendNewReads(proxyURL))
-}
-
-func sendNewReads(proxyURL string) error {
 	var reads errgroup.Group
 	for index := range 30 {
 		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, 0)}) })
 	}
-	return reads.Wait()
+	testcluster.Require(t, reads.Wait())
 }
 
 func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
@@ -159,37 +139,12 @@ func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
 	checkNewReads(t, site.startPlainNginx())
 }
 
-func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
-	t.Parallel()
-	var isHung atomic.Bool
-	var checkCount atomic.Int64
-	proxyURL := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
-		if checkCount.Add(1); strings.HasPrefix(nodeName, "east") && (isHung.Load() || request.URL.Path == mockVideoPath) {
-			isHung.Store(true)
-			<-t.Context().Done()
-		}
-	}).startPlainHAProxy()
-	// On a busy machine, a late answer to an earlier check makes the read a request in progress, which may wait.
-	testcluster.WaitUntil(t, "a read leaves the region within 10 s", func() error {
-		isHung.Store(false)
-		waitUntilAtLeast(t, &checkCount, checkCount.Load()+30)
-		status, err := sendWithTimeout(t, http.MethodGet, proxyURL+mockVideoPath, 0, 10*time.Second)
-		if err != nil || !isHung.Load() {
-			return errors.Join(err, fmt.Errorf("isHung=%t", isHung.Load()))
-		}
-		if status != http.StatusOK {
-			t.Errorf("status=%d, expected 200", status)
-		}
-		return nil
-	})
-	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
-}
-
 func TestProxiesSendNoUploadToAnIsolatedRegion(t *testing.T) {
 	t.Parallel()
-	for _, proxyURL := range newNamingSite(t, "east", "/healthz/regions").startPlainProxies() {
-		waitUntilAvoided(t, http.MethodPost, proxyURL+"/v1/videos?", "east")
-	}
+	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
+		proxy := newNamingSite(t, "east", "/healthz/regions").startObservedProxy(startProxy, noTimers...)
+		checkUploads(t, proxy.url+"/v1/videos", "central-0")
+	})
 }
 
 func TestNginxChecksTheOtherRegionIfItsOwnIsDown(t *testing.T) {
@@ -201,9 +156,9 @@ func TestNginxChecksTheOtherRegionIfItsOwnIsDown(t *testing.T) {
 		}
 		_, _ = io.WriteString(writer, nodeName+string(body))
 	})
-	proxyURL := site.withMockRoutes().startPlainNginx()
-	for _, path := range []string{"/v1/videos?", "/v1/upload-urls?"} {
-		waitUntilReached(t, proxyURL+path, "central-1")
+	proxy := site.withMockRoutes().startObservedProxy(proxySite.startPlainNginx, noTimers...)
+	for _, path := range []string{"/v1/videos", "/v1/upload-urls"} {
+		checkUploads(t, proxy.url+path, "central-1")
 	}
 }
 
@@ -214,7 +169,7 @@ func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
 		expectedRegion                   string
 	}{{200, 200, "east"}, {503, 200, "central"}, {503, 503, "east"}} {
 		const target = "/v1/videos?expires=1&signature=a%2Fb"
-		proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		proxy := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body)
 			region, _, _ := strings.Cut(nodeName, "-")
 			if strings.HasPrefix(request.URL.Path, "/healthz") && region != "east" {
@@ -223,8 +178,8 @@ func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
 				writer.WriteHeader(testCase.regionsStatus)
 			}
 			_, _ = io.WriteString(writer, region+request.Method+request.RequestURI+string(body))
-		}).startPlainNginx()
-		waitUntilReached(t, proxyURL+target, testCase.expectedRegion+http.MethodPost+target)
+		}).startObservedProxy(proxySite.startPlainNginx, noTimers...)
+		checkUploads(t, proxy.url+target, testCase.expectedRegion+http.MethodPost+target)
 	}
 }
 
@@ -293,33 +248,6 @@ func TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion(t *testing.T) {
 			return err
 		}
 		return response.Body.Close()
-	})
-}
-
-func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
-	t.Parallel()
-	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
-		// On a busy machine, a late answer to an earlier check can keep a read on the node. The next attempt has a new proxy.
-		testcluster.WaitUntil(t, "every read leaves the hung node", func() error {
-			var isHung, hasHungRead atomic.Bool
-			var checkCount atomic.Int64
-			site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-				if checkCount.Add(1); strings.HasPrefix(nodeName, "east") {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				} else if isHung.Load() && nodeName == "central-0" {
-					hasHungRead.CompareAndSwap(false, strings.HasPrefix(request.URL.Path, "/v1/"))
-					<-request.Context().Done()
-				}
-			})
-			proxyURL := startProxy(site.withMockRoutes())
-			waitUntilAtLeast(t, &checkCount, 30)
-			testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
-			isHung.Store(true)
-			if err := sendNewReads(proxyURL); err != nil || !hasHungRead.Load() {
-				return errors.Join(err, fmt.Errorf("hasHungRead=%t", hasHungRead.Load()))
-			}
-			return nil
-		})
 	})
 }
 

@@ -65,8 +65,9 @@ func newTLSMockSite(t *testing.T, startHandshake func(nodeName string), serveReq
 }
 
 // startNginxForTLSMocks returns the URL of an nginx whose HAProxy accepts the certificates of newTLSMockSite.
-func (site proxySite) startNginxForTLSMocks() (url string) {
-	return "http://" + site.startNginx(site.startHAProxyBehindNginx("verify required", "verify none #"), " ssl http2", "", " ssl_certificate", " #")
+func (site proxySite) startNginxForTLSMocks(haproxyReplacements ...string) (url string) {
+	socketPath := site.startHAProxyBehindNginx(slices.Concat(haproxyReplacements, []string{"verify required", "verify none #"})...)
+	return "http://" + site.startNginx(socketPath, " ssl http2", "", " ssl_certificate", " #")
 }
 
 // withMockRoutes returns a site whose configurations come from `coralreel routes`.

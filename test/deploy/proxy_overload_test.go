@@ -3,7 +3,6 @@
 package deploy
 
 import (
-	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -41,25 +40,18 @@ func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 			connections.recordRequest(nodeName, request)
 		}
 	}).withMockRoutes()
-	proxyURL := site.startPlainNginx()
-	// On a busy machine a node may answer nothing for 500 ms, which rightly moves a read.
-	testcluster.WaitUntil(t, "each read of one round reaches one node", func() error {
-		receivedCount.Store(0)
-		connections.count.Store(0)
-		connections.addresses.Clear()
-		for range readCount {
-			response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
-			header := response.Header
-			if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
-				header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
-				t.Fatalf("expected the node's refusal: status=%d header=%v", response.StatusCode, header)
-			}
+	proxyURL := site.startPlainNginx(noTimers...)
+	for range readCount {
+		response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
+		header := response.Header
+		if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
+			header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
+			t.Fatalf("expected the node's refusal: status=%d header=%v", response.StatusCode, header)
 		}
-		if count := connections.count.Load(); count > readCount/2 || receivedCount.Load() != readCount {
-			return fmt.Errorf("connectionCount=%d receivedCount=%d readCount=%d", count, receivedCount.Load(), readCount)
-		}
-		return nil
-	})
+	}
+	if count := connections.count.Load(); count > readCount/2 || receivedCount.Load() != readCount {
+		t.Errorf("connectionCount=%d receivedCount=%d readCount=%d", count, receivedCount.Load(), readCount)
+	}
 }
 
 func TestHAProxyReusesConnectionsBesideManyClients(t *testing.T) {

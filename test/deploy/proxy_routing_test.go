@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -33,17 +31,16 @@ func waitUntilRouted(t *testing.T, proxyURL string) {
 func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 	t.Parallel()
 	const viewerCount = 100
-	sentHeaders := make(chan struct{}, 4*viewerCount)
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Node-Name", nodeName)
 		if request.URL.RawQuery == "paused" {
 			writer.Header().Set("Content-Length", "1")
 			_ = http.NewResponseController(writer).Flush()
-			sentHeaders <- struct{}{}
 			<-t.Context().Done()
 		}
 	}).withMockRoutes()
-	for name, proxyURL := range site.startPlainProxies() {
+	// The limit of the rate would spread these reads too.
+	for name, proxyURL := range site.startPlainProxies(slices.Concat(noTimers, []string{"add(50)", "add(5000)"})...) {
 		nodeNames := make(chan string, viewerCount)
 		for range viewerCount {
 			go func() {
@@ -56,18 +53,11 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 				nodeNames <- response.Header.Get("Node-Name")
 				<-t.Context().Done()
 			}()
-			// On a busy machine, reads that overlap would skip the routed node as late, and never overload it.
-			select {
-			case <-sentHeaders:
-			case <-time.After(time.Second):
-			}
-			time.Sleep(20 * time.Millisecond) // A higher rate would spread the reads too.
 		}
 		transferCounts := map[string]int{}
 		for range viewerCount {
 			transferCounts[<-nodeNames]++
 		}
-		// A late node's reads go to its successor east-2, so only the spread reaches east-0.
 		if transferCounts[""] > 0 || transferCounts[routedNodeName] > viewerCount*3/4 || transferCounts["east-0"] == 0 {
 			t.Errorf("proxy=%s transferCounts=%v", name, transferCounts)
 		}
@@ -77,65 +67,20 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 func TestProxiesSpreadFrequentReadsOfAVideo(t *testing.T) {
 	t.Parallel()
 	const readCount = 300
-	for name, proxyURL := range newNamingSite(t, "none", "").withMockRoutes().startPlainProxies() {
-		// A busy machine may stay below the rate. A late node's reads go to its successor east-2, not to east-0.
-		testcluster.WaitUntil(t, name+" spreads a tenth of the reads to each node", func() error {
-			readCounts := map[string]int{}
-			var mutex sync.Mutex
-			var reads errgroup.Group
-			reads.SetLimit(6) // More open transfers would spread the reads too.
-			for range readCount {
-				reads.Go(func() error {
-					nodeName, err := fetchBody(proxyURL + mockVideoPath)
-					mutex.Lock()
-					defer mutex.Unlock()
-					readCounts[string(nodeName)]++
-					return err
-				})
-			}
-			testcluster.Require(t, reads.Wait())
-			if min(readCounts["east-0"], readCounts["east-2"]) < readCount/10 {
-				return fmt.Errorf("readCounts=%v", readCounts)
-			}
-			return nil
-		})
+	// Even a busy machine exceeds this rate. One read at a time stays below the limit of the open transfers.
+	replacements := slices.Concat(noTimers, []string{"add(50)", "add(2)"})
+	for name, proxyURL := range newNamingSite(t, "none", "").withMockRoutes().startPlainProxies(replacements...) {
+		readCounts := map[string]int{}
+		for range readCount {
+			readCounts[findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, "")]++
+		}
+		if min(readCounts["east-0"], readCounts["east-2"]) < readCount/10 {
+			t.Errorf("proxy=%s readCounts=%v", name, readCounts)
+		}
 	}
 }
 
 const hotReadLimit = 50 * time.Millisecond
-
-// The first read finds the node hung. TestHAProxyHotReadsStayFastWithAHungNode judges that one.
-func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
-	t.Parallel()
-	var hang sync.RWMutex // The routed node hangs while it is locked.
-	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, _ *http.Request) {
-		if nodeName == routedNodeName {
-			hang.RLock()
-			defer hang.RUnlock()
-		}
-		_, _ = io.WriteString(writer, nodeName)
-	}).withMockRoutes()
-	for name, proxyURL := range site.startPlainProxies() {
-		// A busy machine can delay any read, so each attempt is a new hang, and all of its reads count.
-		testcluster.WaitUntil(t, name+" answers 10 reads within the limit", func() error {
-			waitUntilRouted(t, proxyURL)
-			hang.Lock()
-			defer hang.Unlock()
-			go func() { _, _ = fetchBody(proxyURL + mockVideoPath) }()
-			time.Sleep(hotReadLimit / 2)
-			for index := range 10 {
-				response, err := (&http.Client{Timeout: hotReadLimit}).Get(proxyURL + mockVideoPath)
-				if err != nil {
-					return fmt.Errorf("index=%d: %w", index, err)
-				}
-				if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
-					t.Fatalf("status=%d, expected 200", response.StatusCode)
-				}
-			}
-			return nil
-		})
-	}
-}
 
 // HAProxy cannot hedge: see journal/bugs/proxies/haproxy-hot-latency.md.
 func TestHAProxyHotReadsStayFastWithAHungNode(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,6 +29,8 @@ type proxySite struct {
 	allocateAddress func() string
 	// writeRoutes runs `coralreel routes` on HAProxy's configuration. If it is nil, that has the shipped servers.
 	writeRoutes func(path string)
+	// hasSlowTimers is set by withSlowTimers.
+	hasSlowTimers bool
 }
 
 func newProxySite(t *testing.T, cluster *testcluster.Cluster) proxySite {
@@ -62,8 +65,8 @@ func (site proxySite) adaptConfiguration(sourcePath string, replacements ...stri
 }
 
 // startPlainProxies returns the URLs of an HAProxy, and of an nginx in front of another one, by name.
-func (site proxySite) startPlainProxies() map[string]string {
-	return map[string]string{"haproxy": site.startPlainHAProxy(), "nginx": site.startPlainNginx()}
+func (site proxySite) startPlainProxies(haproxyReplacements ...string) map[string]string {
+	return map[string]string{"haproxy": site.startPlainHAProxy(haproxyReplacements...), "nginx": site.startPlainNginx(haproxyReplacements...)}
 }
 
 // runForEachProxy runs test in parallel, for tests whose nodes must serve only one proxy.
@@ -77,12 +80,12 @@ func runForEachProxy(t *testing.T, test func(t *testing.T, startProxy func(proxy
 }
 
 func (site proxySite) startPlainHAProxy(replacements ...string) (url string) {
-	return "http://" + site.startHAProxy(append(replacements, " ssl crt", " #", "default-server ssl", "#")...)
+	return "http://" + site.startHAProxy(slices.Concat(replacements, []string{" ssl crt", " #", "default-server ssl", "#"})...)
 }
 
 // startPlainNginx applies haproxyReplacements to the HAProxy behind nginx.
 func (site proxySite) startPlainNginx(haproxyReplacements ...string) (url string) {
-	socketPath := site.startHAProxyBehindNginx(append(haproxyReplacements, "default-server ssl", "#")...)
+	socketPath := site.startHAProxyBehindNginx(slices.Concat(haproxyReplacements, []string{"default-server ssl", "#"})...)
 	return "http://" + site.startNginx(socketPath, " ssl http2", "", " ssl_certificate", " #")
 }
 

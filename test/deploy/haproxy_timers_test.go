@@ -1,0 +1,104 @@
+//go:build external
+
+package deploy
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// To HAProxy, a stall of the machine is a hung node. So that no test needs a second attempt, each one
+// turns off the timers that it does not test with these replacements, and slows the others with withSlowTimers.
+var (
+	// A server then fails a health check only by its answer.
+	noCheckTimeouts = []string{"timeout check 1500ms", "timeout check 1h", "timeout server 1s", "timeout server 1h", "timeout connect 5s", "timeout connect 1h"}
+	// A read then stays on its node.
+	noMoves = []string{"inspect-delay 500ms", "inspect-delay 1h"}
+	// A read then follows its route, although that node is late.
+	noSkips = []string{"gt 20\n", "gt 3600000\n"}
+	// All of them.
+	noTimers = slices.Concat(noCheckTimeouts, noMoves, noSkips, []string{"timeout connect 700ms", "timeout connect 1h"})
+
+	singleThread = []string{"user haproxy\n    group haproxy", "nbthread 1"}
+)
+
+// timerScale is the factor of withSlowTimers.
+const timerScale = 5
+
+// withSlowTimers returns a site whose HAProxy has the shipped ratios between its durations, each multiplied by timerScale.
+func (site proxySite) withSlowTimers() proxySite {
+	site.hasSlowTimers = true
+	return site
+}
+
+// scaleTimers multiplies the durations in seconds and milliseconds, and the limits with which the rules compare a time.
+func scaleTimers(configuration []byte) []byte {
+	number := regexp.MustCompile(`\d+`)
+	return regexp.MustCompile(` \d+m?s\b| gt \d+`).ReplaceAllFunc(configuration, func(duration []byte) []byte {
+		return number.ReplaceAllFunc(duration, func(digits []byte) []byte {
+			value, _ := strconv.Atoi(string(digits)) // The pattern admits only digits.
+			return strconv.AppendInt(nil, int64(value*timerScale), 10)
+		})
+	})
+}
+
+// observedProxy shows the results of its HAProxy's health checks, so that a test sends no request to learn them.
+type observedProxy struct {
+	t                    *testing.T
+	url, statsSocketPath string
+}
+
+// startObservedProxy returns once the first health check of every server has ended.
+func (site proxySite) startObservedProxy(startProxy func(proxySite, ...string) string, replacements ...string) observedProxy {
+	proxy := observedProxy{t: site.t, statsSocketPath: site.allocateSocketPath()}
+	proxy.url = startProxy(site, slices.Concat(replacements, []string{"\nglobal\n", "\nglobal\n    stats socket " + proxy.statsSocketPath + "\n"})...)
+	// The status of a check begins with an asterisk while the next one is in progress.
+	proxy.waitForServers("", "check_status", func(status string) bool { return status != "INI" && !strings.HasPrefix(status, "*") })
+	return proxy
+}
+
+// waitForStatus waits until the server nodeName of the backend reads has had expectedStatus, such as UP or DOWN.
+func (proxy observedProxy) waitForStatus(nodeName, expectedStatus string) {
+	proxy.waitForServers("reads/"+nodeName, "status", func(status string) bool { return status == expectedStatus })
+}
+
+// waitForServers waits until each server whose BACKEND/NAME has prefix has once had an expected value in column.
+func (proxy observedProxy) waitForServers(prefix, column string, isExpected func(value string) bool) {
+	proxy.t.Helper()
+	isDone := map[string]bool{}
+	testcluster.WaitUntil(proxy.t, "HAProxy has the expected "+column, func() error {
+		rows, err := proxy.fetchServerRows()
+		if err != nil || len(rows) < 2 {
+			return fmt.Errorf("rowCount=%d: %w", len(rows), err)
+		}
+		for _, row := range rows[1:] {
+			name, value := row[0]+"/"+row[1], row[slices.Index(rows[0], column)]
+			if isDone[name] = isDone[name] || !strings.HasPrefix(name, prefix) || isExpected(value); !isDone[name] {
+				err = fmt.Errorf("server=%s value=%q", name, value)
+			}
+		}
+		return err
+	})
+}
+
+// fetchServerRows returns the names of the columns, and a row for each server.
+func (proxy observedProxy) fetchServerRows() ([][]string, error) {
+	connection, err := net.Dial("unix", proxy.statsSocketPath)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	if _, err := io.WriteString(connection, "show stat -1 4 -1\n"); err != nil {
+		return nil, err
+	}
+	return csv.NewReader(connection).ReadAll()
+}
