@@ -107,7 +107,7 @@ func (s *upgradeScenario) runUnderMixedLoad(excludedProcess string, action func(
 func (s *upgradeScenario) runLifecycle(nodes []devcluster.NodeState) error {
 	index := len(s.deleted)
 	target, err := s.tryUpload(nodes[index%len(nodes)], generateContent(smallBytes))
-	if err == nil {
+	if err == nil && !s.isTieringRefused {
 		err = s.moveTier(target, nodes, index, []string{"demote", "promote", "demote"}[:index%4]...)
 	}
 	if err != nil {

@@ -18,8 +18,10 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// previousReleaseCommit is release 0.5.0.
-const previousReleaseCommit = "f3841fc27fcc96d38d746f78d22cd2199511819d"
+const (
+	previousReleaseCommit = "f3841fc27fcc96d38d746f78d22cd2199511819d" // Release 0.5.0.
+	formatVersion1Commit  = "c277c344c10bc6453bec8b94e9dd5d8832343337" // Release 0.4.0.
+)
 
 // TestRollingUpgradeAndRollback replaces the processes of the previous release one at a time, puts them back, replaces
 // them again, and finalizes the upgrade. No request may fail meanwhile. It needs the repository's history.
@@ -39,23 +41,63 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 			(&upgradeScenario{cluster: current, previous: previous}).runSteps()
 		})
 	}
+	t.Run("from 0.4.0", func(t *testing.T) {
+		t.Parallel()
+		current := cluster{T: t, directory: t.TempDir()}
+		previous := cluster{T: t, directory: current.directory, executable: previousExecutable}
+		oldest := cluster{T: t, directory: current.directory, executable: testcluster.BuildCommit(t, formatVersion1Commit)}
+		oldest.createProcesses(4, 4, "cache.memory_bytes=0")
+		(&upgradeScenario{cluster: current, previous: previous}).runStepsFromFormatVersion1()
+	})
 }
 
 // upgradeScenario is a cluster whose processes run either release, and the videos that they have written.
 type upgradeScenario struct {
 	cluster
 	previous cluster // The same cluster, with the executable of the previous release.
+	// isTieringRefused is set at format version 1, once 0.4.0 has left: later releases then refuse `promote` and `demote`.
+	isTieringRefused bool
 
 	live    []video
 	deleted []deletedVideo
 	pinned  []video // They are not in live, because reads alone would keep their replicas.
 }
 
+// Each half has a controller, and two nodes of every region.
+var (
+	firstHalf  = []string{"east-controller-0", "east-0", "central-1", "west-2", "east-2", "central-3", "west-0"}
+	secondHalf = []string{"central-controller-0", "west-controller-0", "east-1", "central-0", "west-3", "east-3", "central-2", "west-1"}
+)
+
+// runStepsFromFormatVersion1 upgrades a running cluster of 0.4.0 through the previous release, and finalizes only at the end.
+func (s *upgradeScenario) runStepsFromFormatVersion1() {
+	s.addVideos()
+	s.isTieringRefused = true
+	for _, process := range slices.Concat(firstHalf, secondHalf) {
+		s.restartProcess(false, process)
+		s.waitForControllers()
+	}
+	s.waitForRepair()
+	s.restartUnderLoad(true, firstHalf)
+	s.verifyThroughEveryNode()
+	s.expectRefusedFinalization(secondHalf)
+	s.expectRefusedSetting()
+
+	s.restartUnderLoad(true, secondHalf)
+	s.waitForPlan()
+	s.expectRefusedSetting()
+	s.finalizeUnderLoad()
+	s.isTieringRefused = false
+	s.expectAppliedSetting()
+	s.addVideos()
+	s.verifyThroughEveryNode()
+
+	s.runDev("kill", "central", "east-1", "west-0")
+	s.verifyAfterRestart(slices.Concat(s.live, s.pinned))
+}
+
 func (s *upgradeScenario) runSteps() {
 	s.addVideos()
-	// Each half has a controller, and two nodes of every region.
-	firstHalf := []string{"east-controller-0", "east-0", "central-1", "west-2", "east-2", "central-3", "west-0"}
-	secondHalf := []string{"central-controller-0", "west-controller-0", "east-1", "central-0", "west-3", "east-3", "central-2", "west-1"}
 	for _, isUpgrade := range []bool{true, false} {
 		s.Logf("isUpgrade=%t: the first half", isUpgrade)
 		s.restartUnderLoad(isUpgrade, firstHalf)
@@ -69,6 +111,7 @@ func (s *upgradeScenario) runSteps() {
 		s.waitForRepair()
 		if isUpgrade {
 			s.expectRefusedFinalization(secondHalf) // The rollback shows that it has changed nothing.
+			s.expectAppliedSetting()
 		}
 
 		s.Logf("isUpgrade=%t: the second half", isUpgrade)
@@ -90,6 +133,7 @@ func (s *upgradeScenario) runSteps() {
 	s.Log("the second upgrade")
 	s.restartUnderLoad(true, slices.Concat(secondHalf, firstHalf[1:]))
 	s.expectRefusedFinalization(firstHalf[:1])
+	s.expectAppliedSetting()
 	s.restartUnderLoad(true, firstHalf[:1])
 	s.finalizeUnderLoad()
 	s.addVideos()
@@ -148,11 +192,24 @@ func (s *upgradeScenario) expectRefusedFinalization(oldProcesses []string) {
 		}
 		return checkCondition(strings.Contains(err.Error(), expected), "err=%v, expected %q", err, expected)
 	})
-	// Both releases decode a map with settings.
+	output := s.runCommand("status")
+	s.expect(!strings.Contains(output, "drift"), "the previous release counts as drift:\n%s", output)
+}
+
+// expectRefusedSetting is for format version 1, because release 0.4.0 could not decode a map with settings.
+func (s *upgradeScenario) expectRefusedSetting() {
+	s.Helper()
+	_, err := s.tryCommand("cluster", "set", "log.level=debug", "--yes", "--admin-endpoint", s.getNode("east-0").AdminURL)
+	s.expect(err != nil && strings.Contains(err.Error(), "finalize the upgrade"), "cluster set: err=%v", err)
+}
+
+// expectAppliedSetting is for later format versions. The nodes differ until each has the new map.
+func (s *upgradeScenario) expectAppliedSetting() {
+	s.Helper()
 	s.runCommand("cluster", "set", "scrub.interval=240h", "--yes")
 	s.runCommand("cluster", "unset", "scrub.interval", "--yes")
 	s.waitUntil(func() error {
-		return checkCondition(!strings.Contains(s.runCommand("status"), "drift"), "the previous release counts as drift")
+		return checkCondition(!strings.Contains(s.runCommand("status"), "drift"), "the nodes differ after a change of a setting")
 	})
 }
 
