@@ -21,5 +21,5 @@ The two meet on a Unix socket, because loopback ports ran out in an earlier file
 - Every byte passes two proxies. At 500 reads a second of 10 KB, with TLS on both sides, they took 28% of a core together. nginx alone took 18 to 22%.
 - At 1,000 small reads a second without TLS, a read took 368 µs of CPU in both, and 247 µs in HAProxy alone. With a node paused, hot p99 was 12 and 8 ms.
 - A read that reaches a hung node moves after 500 ms instead of 25 ms. That concerns the reads of the first 20 ms, since routes then avoid the node. A read whose node hung just after its check waited 10 minutes, and now moves too.
-- A `503` is no longer repeated in another region. An isolated region's reads go there once its nodes fail their checks, within about 6 s.
+- A `503` is no longer repeated in another region. An isolated region's reads go there once its nodes fail their checks, within about 6 s. That was [undone](bugs/proxies/nginx-repeated-no-refusal.md).
 - Users of nginx install HAProxy.

@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -71,6 +72,39 @@ func checkSlowReadsAreSentOnce(t *testing.T, serveCheck func(nodeName string, wr
 		}
 		return nil
 	})
+}
+
+// Each of HAProxy's threads has a copy of the clock, so one can read a time that another has stored, and that is ahead of its own.
+// This proxy stores every time an hour ahead.
+func TestHAProxyTakesNoFutureTimeForSilence(t *testing.T) {
+	t.Parallel()
+	const readCount = 5
+	var receivedCount, routedCount atomic.Int64
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	site := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == mockVideoPath {
+			if receivedCount.Add(1); nodeName == routedNodeName {
+				routedCount.Add(1)
+			}
+		}
+		<-held.Done()
+	})
+	proxyURL := site.withMockRoutes().startPlainHAProxy(slices.Concat(noCheckTimeouts,
+		[]string{"0) date(0,ms),and", "0) date(3600000,ms),and", "timeout connect 700ms", "timeout connect 1h"})...)
+	var reads errgroup.Group
+	for index := range int64(readCount) {
+		reads.Go(func() error {
+			_, err := fetchBody(proxyURL + mockVideoPath)
+			return err
+		})
+		waitUntilAtLeast(t, &receivedCount, index+1)
+	}
+	time.Sleep(time.Second) // A read would move after 500 ms.
+	release()
+	if err := reads.Wait(); err != nil || receivedCount.Load() != readCount || routedCount.Load() != readCount {
+		t.Errorf("readCount=%d receivedCount=%d routedCount=%d err=%v", readCount, receivedCount.Load(), routedCount.Load(), err)
+	}
 }
 
 // hangingNodes are mock nodes, of which the first that receives a request for path answers nothing while it is in hungNodeName.

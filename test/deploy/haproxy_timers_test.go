@@ -24,7 +24,7 @@ var (
 	// A read then stays on its node.
 	noMoves = []string{"inspect-delay 500ms", "inspect-delay 1h"}
 	// A read then follows its route, although that node is late.
-	noSkips = []string{"gt 20\n", "gt 3600000\n"}
+	noSkips = []string{" 20:", " 3600000:"}
 	// All of them.
 	noTimers = slices.Concat(noCheckTimeouts, noMoves, noSkips, []string{"timeout connect 700ms", "timeout connect 1h"})
 
@@ -40,13 +40,13 @@ func (site proxySite) withSlowTimers() proxySite {
 	return site
 }
 
-// scaleTimers multiplies the durations in seconds and milliseconds, and the limits with which the rules compare a time.
+// scaleTimers multiplies the durations in seconds and milliseconds, and the lower bounds of the ages in the rules.
 func scaleTimers(configuration []byte) []byte {
-	number := regexp.MustCompile(`\d+`)
-	return regexp.MustCompile(` \d+m?s\b| gt \d+`).ReplaceAllFunc(configuration, func(duration []byte) []byte {
+	number := regexp.MustCompile(` \d+`)
+	return regexp.MustCompile(` \d+(m?s\b|:10{9})`).ReplaceAllFunc(configuration, func(duration []byte) []byte {
 		return number.ReplaceAllFunc(duration, func(digits []byte) []byte {
-			value, _ := strconv.Atoi(string(digits)) // The pattern admits only digits.
-			return strconv.AppendInt(nil, int64(value*timerScale), 10)
+			value, _ := strconv.Atoi(string(digits[1:])) // The pattern admits only digits.
+			return fmt.Append(nil, " ", value*timerScale)
 		})
 	})
 }

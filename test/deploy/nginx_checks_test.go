@@ -61,7 +61,7 @@ func TestNginxAddsNoWorkToAnOverload(t *testing.T) {
 		if nodeName := findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, ""); !strings.HasPrefix(nodeName, "east") {
 			t.Fatalf("a read reached nodeName=%s", nodeName)
 		}
-		time.Sleep(5 * time.Millisecond)
+		time.Sleep(timerScale * 5 * time.Millisecond) // nginx closes a connection after 1,000 requests.
 	}
 	// Each of the two checks of three nodes lasts 1 s, whatever the number of reads.
 	actualCheckCount := checkCount.Load()

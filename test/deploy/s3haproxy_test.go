@@ -120,7 +120,11 @@ func TestS3HAProxyMovesAReadOffAHungGateway(t *testing.T) {
 func TestS3HAProxyEndsAWriteOnAHungGateway(t *testing.T) {
 	t.Parallel()
 	nodes, proxyURL := startHangingGateways(t)
-	nodes.checkWriteEnds(proxyURL, http.MethodPut, 8, 6*time.Second)
+	waitUntilAtLeast(t, &nodes.checkCount, 8)
+	status, err := sendWithTimeout(t, http.MethodPut, proxyURL+nodes.path, 5, time.Minute)
+	if receivedCount := nodes.receivedCount.Load(); receivedCount != 1 || status != http.StatusBadGateway {
+		t.Errorf("receivedCount=%d status=%d err=%v, expected one attempt and 502", receivedCount, status, err)
+	}
 }
 
 func TestS3HAProxyKeepsASlowWriteOnAStoppingGateway(t *testing.T) {

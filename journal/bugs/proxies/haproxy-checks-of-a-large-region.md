@@ -23,4 +23,4 @@ Of that time, a third is the kernel's, and a seventh is HAProxy's linear search 
 | The same, and the relay itself answers `/healthz` for a node that has just passed `/healthz/regions` | 2,900 | 0.67 | No gain: the cost is the connection that HAProxy opens to the relay for each check |
 | An interval of 1 s | 1,900 | 0.42 | Reverted: 50 slow reads reached healthy nodes 65 times, because only a check within a read's 500 ms tells a slow read from a hung node |
 
-**Test.** `TestHAProxyChecksANodeAtMostTwiceASecond`, an expected failure.
+**Test.** `TestHAProxyChecksALargeRegionWithATenthOfACore`, an expected failure, measures HAProxy's CPU time beside 800 mock nodes. Without TLS, that was 0.34 cores.

@@ -21,7 +21,7 @@
 
 **Limit.** HAProxy decides once for each attempt. A request whose node hangs later than that still waits until the node resumes, at most 10 minutes.
 
-**Still open:** an upload to a hung node without TLS, and a write to a hung S3 gateway. `TestHAProxyEndsAnUploadOnAHungNode` and `TestS3HAProxyEndsAWriteOnAHungGateway` are the expected failures.
+**Still open:** an upload to a hung node without TLS. `TestHAProxyEndsAnUploadOnAHungNode` is the expected failure. A write to a hung S3 gateway was [fixed later](haproxy-held-writes-on-hung-gateway.md).
 The rule of verifications ended both with `502`, and was undone. An independent test showed that HAProxy then lost 38 of 40 refusals of unfinished uploads, without any fault.
 While a `tcp-response` rule waits, HAProxy 2.6 can close the client's connection without a response that the node follows with a half-close. Waiting for `res.len` instead of `status` lost 37 of 40.
 
