@@ -17,17 +17,6 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-func waitUntilRouted(t *testing.T, proxyURL string) {
-	testcluster.WaitUntil(t, "5 consecutive reads follow the route", func() error {
-		for range 5 {
-			if nodeName := findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, ""); nodeName != routedNodeName {
-				return fmt.Errorf("nodeName=%s", nodeName)
-			}
-		}
-		return nil
-	})
-}
-
 func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 	t.Parallel()
 	const viewerCount = 100
