@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -212,7 +213,7 @@ func (o *operatorSimulation) killGateways() {
 // discardingDatabase tells the oracle of a rebuild up to an earlier time at its commit, whose response may be lost.
 type discardingDatabase struct {
 	sqldb.Database
-	recordDiscard func()
+	recordDiscard func(restoredID journal.BatchID)
 }
 
 func (d discardingDatabase) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
@@ -222,7 +223,7 @@ func (d discardingDatabase) RunTransaction(ctx context.Context, body func(sqldb.
 			return err
 		}
 		if current, err := readHead(context.Background(), q); err == nil && current.databaseID != previous.databaseID && !current.isStale {
-			d.recordDiscard()
+			d.recordDiscard(current.Applied.BatchID)
 		}
 		return nil
 	})
@@ -231,7 +232,7 @@ func (d discardingDatabase) RunTransaction(ctx context.Context, body func(sqldb.
 func (o *operatorSimulation) rebuildServer(ctx context.Context, random *rand.Rand, link *simulatedLink, options RebuildOptions) {
 	o.runCommand(random, "rebuild", link, func(x *Index) error {
 		if !options.Until.IsZero() {
-			x.database = discardingDatabase{x.database, func() { o.tree.recordDiscard(options.Until) }}
+			x.database = discardingDatabase{x.database, func(restoredID journal.BatchID) { o.tree.recordDiscard(options.Until, restoredID) }}
 		}
 		report, err := x.rebuildDatabase(ctx, options)
 		if err == nil && !report.IsOutdated {

@@ -209,14 +209,14 @@ func (b *batchTree) beginRead(key string) func(Summary) {
 }
 
 // recordDiscard permits the loss of the batches from until to now.
-func (b *batchTree) recordDiscard(until time.Time) {
+func (b *batchTree) recordDiscard(until time.Time, restoredID journal.BatchID) {
 	b.nodeMutex.Lock()
 	defer b.nodeMutex.Unlock()
 	b.discardTimes = append(b.discardTimes, until)
 	for _, node := range b.nodes {
 		// The rebuild may restore a batch that was never visible, and that a discarded one has superseded.
 		isSuperseded := !b.lastVisible.descendsFrom(node) && !node.descendsFrom(b.lastVisible)
-		node.isDiscarded = node.isDiscarded || isSuperseded || node.UnixMillis > until.UnixMilli()
+		node.isDiscarded = node.isDiscarded || isSuperseded && b.nodes[restoredID].descendsFrom(node) || node.UnixMillis > until.UnixMilli()
 	}
 	b.lastVisible = b.lastVisible.findLastUntil(until)
 	for key, node := range b.lastWrites {
