@@ -105,8 +105,9 @@ func (e branchEnds) buildLineage(last journal.Branch, options RebuildOptions) jo
 	for _, branch := range e.branches {
 		lineage.Discarded = lineage.Discarded.Merge(branch.Lineage.Discarded...)
 		end := branch.GetPosition()
-		// The takeover will fence a batch in progress. That does not hold in the source of an import, which needs a limit.
-		if !options.hasLimit() {
+		// The takeover will fence a batch in progress, but not in the source of an import. An export of journal version 2 needs Until.
+		mayBeImported := options.ExportedIDs != nil || options.hasLimit() && e.states[branch.BatchID].NextMarkerID == ""
+		if !mayBeImported {
 			end.Sequence++
 		}
 		if !options.hasLimit() && (options.KeptBranch == "" || branch.BatchID == last.BatchID) {

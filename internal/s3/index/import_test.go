@@ -1,6 +1,7 @@
 package index
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -143,5 +144,33 @@ func TestRebuildRefusesAnImportThatLacksTheLastSegment(t *testing.T) {
 		destination.importVideos(source)
 		source.putObject("key", "new")
 		destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: source.listJournalIDs()}, errIncompleteImport)
+	})
+}
+
+// A gateway of the former database uploads a segment after the rebuild, and is fenced before it can acknowledge that.
+func TestUntilAlsoDiscardsTheBatchThatItsTakeoverFences(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		until := f.putBeforeInstant("key", "old")
+		f.putObject("key", "discarded")
+		options := f.rebuildWith(f.videos.Store, RebuildOptions{Until: until}, nil)
+		isUploading, isFenced := make(chan struct{}, 2), make(chan struct{})
+		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+			isUploading <- struct{}{}
+			<-isFenced
+			return upload()
+		})
+		var submission sync.WaitGroup
+		submission.Go(func() {
+			_, err := f.Submit(t.Context(), f.buildPut("key", "fenced"))
+			requireError(t, err, ErrUnavailable)
+		})
+		<-isUploading
+		restored := f.openProcess(options)
+		restored.awaitJournaledTerm()
+		close(isFenced)
+		submission.Wait()
+		restored.requireText("key", "old")
+		restored.requireEqualRebuild()
 	})
 }

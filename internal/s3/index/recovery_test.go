@@ -355,21 +355,33 @@ func (f *fixture) importVideos(source *fixture) time.Time {
 }
 
 func TestSecondImportRestoresTheNewerNames(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		source := newFixture(t, createSQLitePath)
-		source.putObject("key", "old")
-		destination := newEmptyCluster(t)
-		first := destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil))
-		first.runCheck(CheckOptions{ShouldDeleteOrphans: true})
-		source.putObject("key", "new")
-		destination.importVideos(source)
-		requireEqual(t, "problemCount", len(first.runCheck(CheckOptions{ShouldDeleteOrphans: true}).Problems), 1)
-		requireSuccess(t, first.Close())
-		second := destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{Until: time.Now()}, nil))
-		second.requireText("key", "new")
-		second.awaitJournaledTerm()
-		second.requireEqualRebuild()
-	})
+	for _, usesManifest := range []bool{true, false} {
+		runInBubble(t, func(t *testing.T) {
+			source := newFixture(t, createSQLitePath)
+			source.putObject("key", "old")
+			destination := newEmptyCluster(t)
+			importNames := func() RebuildOptions {
+				until := destination.importVideos(source)
+				if usesManifest {
+					return RebuildOptions{ExportedIDs: source.listJournalIDs()}
+				}
+				return RebuildOptions{Until: until}
+			}
+			first := destination.openProcess(destination.rebuildWith(destination.videos, importNames(), nil))
+			first.runCheck(CheckOptions{ShouldDeleteOrphans: true})
+			if !usesManifest {
+				requireSuccess(t, source.commitEmptyBatch(t.Context())) // Until also discards the next batch.
+			}
+			source.putObject("key", "new")
+			options := importNames()
+			requireEqual(t, "problemCount", len(first.runCheck(CheckOptions{ShouldDeleteOrphans: true}).Problems), 1)
+			requireSuccess(t, first.Close())
+			second := destination.openProcess(destination.rebuildWith(destination.videos, options, nil))
+			second.requireText("key", "new")
+			second.awaitJournaledTerm()
+			second.requireEqualRebuild()
+		})
+	}
 }
 
 func TestRebuildRefusesTwoBranchesWithChanges(t *testing.T) {
