@@ -49,6 +49,10 @@ func (volume *volume) releaseBallast() {
 	defer ballast.mutex.Unlock()
 	if !ballast.isReleased.Swap(true) {
 		ballast.sizeBytes.Store(0)
+		// Relocation can start with the page of the write probe. Until the format version is raised, that page is kept for the raise.
+		if volume.canOverwriteRecords() {
+			_ = volume.removeFile(probeFileName)
+		}
 		// Some file systems reuse freed blocks only after a journal commit. After an error the writes stay refused.
 		_ = errors.Join(volume.removeFile(ballastFileName), volume.syncEntries())
 		volume.maintenance.requestRun(reclaimDelay)

@@ -23,13 +23,17 @@ import (
 //
 // A run contains no drop and no last copy of a tombstone, which a replay needs, and no position at which a replay may start.
 
-// maxRunRecordCount bounds the memory of a run.
-const maxRunRecordCount = 64 << 10
+const (
+	// maxRunRecordCount bounds the memory of a run.
+	maxRunRecordCount = 64 << 10
+	// minStepwiseRelocationBytes holds a step of two pages, and the partly dead pages at both ends of the run.
+	minStepwiseRelocationBytes = 4 * pageBytes
+)
 
 // runRecord is a record of a run. Only a live one has an ID.
 type runRecord struct {
 	liveID                    *videoid.ID
-	start, end                int64
+	start, end, liveBytes     int64
 	isBatchStart, isTombstone bool
 }
 
@@ -183,12 +187,12 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 			if err != nil {
 				return err
 			}
-			if slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
+			if current.liveBytes = entry.findLiveBytes(at); current.liveBytes > 0 {
 				current.liveID = new(record.ID)
 			}
 			current.isTombstone = record.action == actionPut && record.Kind == KindTombstone
-			if current.isTombstone && !entry.hasKind(KindTombstone) || current.liveID != nil && record.getRecordBytes() > maxLiveRecordBytes {
-				return nil
+			if isNeeded, err := volume.isNeededByReplay(record, entry); isNeeded || err != nil || current.liveBytes > maxLiveRecordBytes {
+				return err
 			}
 			if len(run) == maxRunRecordCount || len(run) > 0 && run[len(run)-1].end != current.start || slices.Contains(coalescing.replayStarts, at) {
 				err = finishRun()
@@ -201,6 +205,19 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 		}
 		return finishRun()
 	})
+}
+
+// isNeededByReplay reports the last copy of a dropped tombstone. A start does without one in place, because it removes the
+// overwritten record together with the run, unless the stored index lists the tombstone, which would then count as lost.
+func (volume *volume) isNeededByReplay(record *header, entry locations) (bool, error) {
+	if record.action != actionPut || record.Kind != KindTombstone || entry.hasKind(KindTombstone) {
+		return false, nil
+	}
+	if !record.isInPlace || len(entry) > 0 { // With an entry, its commit may be in progress.
+		return true, nil
+	}
+	stored, err := volume.index.database.appendLocations(nil, encodeVideoKey(prefixEntry, &record.ID))
+	return stored.hasKind(KindTombstone), err
 }
 
 // voidDeadRuns frees the runs without a live record that contain a whole page.
@@ -226,32 +243,61 @@ func (coalescing *segmentCoalescing) getFreedRange(void voidRecord) byteRange {
 	return freed
 }
 
-// estimateGainBytes returns the space that a hole over run frees, less the holes that erasure punches anyway, and less
-// the copies of the live records with their share of a segment's last page.
-func (coalescing *segmentCoalescing) estimateGainBytes(run recordRun) int64 {
-	var liveBytes, holeBytes int64
+// measureRun returns the space that a hole over run frees, less the holes that erasure punches anyway, and the live bytes.
+func (coalescing *segmentCoalescing) measureRun(run recordRun) (freedBytes, liveBytes int64) {
+	var holeBytes int64
 	for _, record := range run {
-		if record.liveID != nil {
-			liveBytes += record.end - record.start
-		} else {
+		if liveBytes += record.liveBytes; record.liveBytes <= headerBytes {
 			holeBytes += countWholePageBytes(byteRange{record.start + headerBytes, record.end})
 		}
 	}
-	copyBytes := liveBytes + liveBytes*pageBytes/coalescing.volume.space.getSegmentBytes()
-	return countWholePageBytes(coalescing.getFreedRange(coalescing.newVoidRecord(run))) - holeBytes - copyBytes
+	return countWholePageBytes(coalescing.getFreedRange(coalescing.newVoidRecord(run))) - holeBytes, liveBytes
 }
 
-// relocateRun frees a run in steps, if that gains space.
+// relocateRun frees a run. With less than minStepwiseRelocationBytes, a sequence of steps could end without a free page, and no
+// relocation could follow. It then takes only parts of the run that need one step, and free at least the pages of their copies.
 func (coalescing *segmentCoalescing) relocateRun(run recordRun) error {
-	if coalescing.estimateGainBytes(run) <= 0 {
+	volume := coalescing.volume
+	for maxMoveBytes := volume.getMaxMoveBytes(); len(run) > 0 && maxMoveBytes < minStepwiseRelocationBytes/2; {
+		part := run.cutStep(maxMoveBytes)
+		if len(part) > 0 {
+			if freedBytes, liveBytes := coalescing.measureRun(part); freedBytes > liveBytes { // freedBytes is a number of pages.
+				if err := coalescing.relocateInSteps(part); err != nil {
+					return err
+				}
+				run, maxMoveBytes = run[len(part):], volume.getMaxMoveBytes()
+				continue
+			}
+		}
+		run = run[1:]
+	}
+	if len(run) == 0 {
 		return nil
 	}
+	// The copies also take their share of a segment's last page.
+	if freedBytes, liveBytes := coalescing.measureRun(run); freedBytes <= liveBytes+liveBytes*pageBytes/volume.space.getSegmentBytes() {
+		return nil
+	}
+	return coalescing.relocateInSteps(run)
+}
+
+// cutStep returns the first records of the run, up to maxLiveBytes of live ones.
+func (run recordRun) cutStep(maxLiveBytes int64) recordRun {
+	for index, record := range run {
+		if maxLiveBytes -= record.liveBytes; maxLiveBytes < 0 {
+			return run[:index]
+		}
+	}
+	return run
+}
+
+func (coalescing *segmentCoalescing) relocateInSteps(run recordRun) error {
 	volume, compaction := coalescing.volume, &coalescing.compaction
 	for count := 0; count < len(run); {
 		maxMoveBytes, firstIndex := volume.getMaxMoveBytes(), count
 		for ; count < len(run); count++ {
 			if record := run[count]; record.liveID != nil {
-				recordBytes := record.end - record.start
+				recordBytes := record.liveBytes
 				if len(compaction.stepIDs) == maxStepVideoCount || len(compaction.stepIDs) > 0 && compaction.stepBytes+recordBytes > maxMoveBytes {
 					break
 				}

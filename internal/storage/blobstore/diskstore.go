@@ -102,8 +102,8 @@ func (store *DiskStore) newVolume(volumeIndex int) *volume {
 	return &volume{
 		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, buffers: &store.buffers, metrics: store.metrics,
 		onFailure: store.startFailureHandler, failed: make(chan struct{}), workers: &store.workers, isStoreClosed: &store.isClosed,
-		erasureDelay: store.options.drawErasureDelay(), markedFiles: map[string]struct{}{},
-		valueCopies: map[string]*valueCopy{},
+		erasureDelay: store.options.drawErasureDelay(),
+		valueCopies:  map[string]*valueCopy{},
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -152,9 +151,10 @@ func (volume *volume) findDeadRanges(file *sharedFile, number uint32, usage segm
 		}
 		end = min(int64(at.Offset)+record.getRecordBytes(), usage.SizeBytes)
 		entry, err := volume.index.appendEntry(nil, &record.ID)
-		if slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
-			liveBytes += record.getRecordBytes()
-		} else if payload := getPayloadRange(at, end-int64(at.Offset)); payload.start < payload.end {
+		liveRecordBytes := entry.findLiveBytes(at)
+		liveBytes += liveRecordBytes
+		// The payload after a tombstone in place is dead.
+		if payload := getPayloadRange(at, end-int64(at.Offset)); liveRecordBytes <= headerBytes && payload.start < payload.end {
 			ranges = append(ranges, payload)
 		}
 		return err

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,11 +25,26 @@ const (
 	rollbackMarkerPath = indexDirectoryName + "/" + rollbackMarkerName
 )
 
-// loadErasureMark adds name to markedFiles if its file is marked.
+// erasureMarks tracks the marked files of a volume. Reclamation and the leader of the log set marks. Only reclamation clears
+// them, while it excludes the leader.
+type erasureMarks struct {
+	mutex     sync.Mutex      // held during file operations
+	isDurable map[string]bool // by the name of each file that may be marked
+}
+
+// recordMark needs the mutex, unless the volume is not serving yet.
+func (marks *erasureMarks) recordMark(name string, isDurable bool) {
+	if marks.isDurable == nil {
+		marks.isDurable = map[string]bool{}
+	}
+	marks.isDurable[name] = isDurable
+}
+
+// loadErasureMark records name if its file is marked.
 func (volume *volume) loadErasureMark(name string) (isMarked bool, err error) {
 	info, err := volume.fileSystem.Stat(volume.getPath(name))
 	if isMarked = err == nil && info.Mode()&fs.ModeSticky != 0; isMarked {
-		volume.markedFiles[name] = struct{}{}
+		volume.marks.recordMark(name, false)
 	}
 	return isMarked, err
 }
@@ -72,9 +90,20 @@ func (volume *volume) markBeforeErasure(number uint32) error {
 	if !volume.index.hasUnloggedDrops() {
 		return nil
 	}
+	return volume.markSegment(number)
+}
+
+// markSegment durably makes the next start verify a segment.
+func (volume *volume) markSegment(number uint32) error {
+	marks := &volume.marks
+	marks.mutex.Lock()
+	defer marks.mutex.Unlock()
 	for _, name := range []string{identityFileName, fileName{number: number}.String()} {
-		volume.markedFiles[name] = struct{}{}
-		if err := volume.setErasureMark(name, true); err != nil {
+		if marks.isDurable[name] {
+			continue
+		}
+		err := volume.setErasureMark(name, true)
+		if marks.recordMark(name, err == nil); err != nil {
 			return err
 		}
 	}
@@ -82,20 +111,34 @@ func (volume *volume) markBeforeErasure(number uint32) error {
 }
 
 func (volume *volume) clearErasureMarks() {
-	for name := range volume.markedFiles {
+	marks := &volume.marks
+	marks.mutex.Lock()
+	names := slices.Collect(maps.Keys(marks.isDurable))
+	marks.mutex.Unlock()
+	for _, name := range names {
 		if volume.index.hasUnloggedDrops() || volume.isStoreClosed.Load() {
 			return
 		}
-		if name == identityFileName && volume.removeFile(rollbackMarkerPath) != nil {
-			continue // The next round repeats it.
-		}
-		_ = volume.setErasureMark(name, false) // A mark that remains costs one verification.
-		delete(volume.markedFiles, name)
+		// A tombstone in place counts as an unlogged drop only once its commit has ended.
+		volume.log.runExclusively(func() {
+			_ = volume.runInterruptibly(func() error { volume.clearErasureMark(name); return nil }) // A failed volume keeps its marks.
+		})
 	}
 }
 
-// verifyMarkedSegments removes the erased records from the index of a volume that is not serving yet.
-func (volume *volume) verifyMarkedSegments(segments []uint32) error {
+func (volume *volume) clearErasureMark(name string) {
+	volume.marks.mutex.Lock()
+	defer volume.marks.mutex.Unlock()
+	if volume.index.hasUnloggedDrops() || name == identityFileName && volume.removeFile(rollbackMarkerPath) != nil {
+		return // A later round repeats it.
+	}
+	_ = volume.setErasureMark(name, false) // A mark that remains costs one verification.
+	delete(volume.marks.isDurable, name)
+}
+
+// verifyMarkedSegments removes the erased records from the index, and adds the tombstones in place.
+func (replayer *replayer) verifyMarkedSegments(segments []uint32) error {
+	volume := replayer.volume
 	if isMarked, err := volume.loadErasureMark(identityFileName); !isMarked {
 		return err
 	}
@@ -103,7 +146,7 @@ func (volume *volume) verifyMarkedSegments(segments []uint32) error {
 	for _, number := range segments {
 		isMarked, err := volume.loadErasureMark(fileName{number: number}.String())
 		if isMarked {
-			err = volume.dropErasedRecords(number, voidRanges)
+			err = replayer.dropErasedRecords(number, voidRanges)
 		}
 		if err != nil {
 			return fmt.Errorf("verify segment=%d: %w", number, err)
@@ -116,19 +159,24 @@ func (volume *volume) verifyMarkedSegments(segments []uint32) error {
 }
 
 // dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint. It adds each coalesced run to voidRanges.
-func (volume *volume) dropErasedRecords(number uint32, voidRanges map[uint32][]byteRange) error {
+func (replayer *replayer) dropErasedRecords(number uint32, voidRanges map[uint32][]byteRange) error {
+	volume := replayer.volume
 	file, err := volume.files.openFile(fileName{number: number})
 	if err != nil {
 		return err
 	}
 	defer file.release()
 	records := newScanner(volume.codec, file, position{Segment: number})
+	defer replayer.checkMarkedSegment(records)
 	return records.scanRecords(func(record *header, at position) error {
 		if volume.isStoreClosed.Load() {
 			return errClosed
 		}
 		if record.action == actionVoid && record.Key == (Key{}) {
 			voidRanges[number] = append(voidRanges[number], byteRange{int64(at.Offset), int64(at.Offset) + record.getRecordBytes()})
+		}
+		if record.isInPlace {
+			return replayer.recoverTombstoneInPlace(record, at)
 		}
 		if record.action != actionPut || record.getInlineBytes() == 0 {
 			return nil

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -35,50 +34,20 @@ type limitedFileSystem struct {
 	*spaceLimit
 }
 
-// spaceLimit gives a directory on the real file system totalBytes, in pages, as a tmpfs does. Holes free space.
+// spaceLimit gives a directory on the real file system totalBytes, in pages. Holes free space, and the extent trees of
+// ext4 take some.
 type spaceLimit struct {
 	root       string
 	mutex      sync.Mutex
 	totalBytes int64
 	usedBytes  int64 // at least the allocated bytes
-	dataBytes  map[fileVersion]int64
-}
-
-type fileVersion struct {
-	path                                        string
-	sizeBytes, allocatedBytes, modificationTime int64
-}
-
-// measureFile omits the blocks of ext4's extent trees, whose number depends on the writes of other processes.
-func (limited *spaceLimit) measureFile(path string, info fs.FileInfo) int64 {
-	version := fileVersion{path, info.Size(), info.Sys().(*syscall.Stat_t).Blocks * 512, info.ModTime().UnixNano()}
-	if dataBytes, isKnown := limited.dataBytes[version]; isKnown {
-		return dataBytes
-	}
-	if version.sizeBytes == 0 { // It may be preallocated.
-		return version.allocatedBytes
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	var dataBytes int64
-	for end := int64(0); ; {
-		start, dataErr := file.Seek(end, unix.SEEK_DATA)
-		if end, err = file.Seek(start, unix.SEEK_HOLE); dataErr != nil || err != nil {
-			limited.dataBytes[version] = dataBytes
-			return dataBytes
-		}
-		dataBytes += (end - start + limitedPageBytes - 1) / limitedPageBytes * limitedPageBytes
-	}
 }
 
 func (limited *spaceLimit) measureLocked() {
 	limited.usedBytes = 0
-	_ = filepath.Walk(limited.root, func(path string, info fs.FileInfo, err error) error { // A file may vanish meanwhile.
+	_ = filepath.Walk(limited.root, func(_ string, info fs.FileInfo, err error) error { // A file may vanish meanwhile.
 		if err == nil && !info.IsDir() {
-			limited.usedBytes += limited.measureFile(path, info)
+			limited.usedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
 		}
 		return nil
 	})
@@ -145,15 +114,16 @@ func (file *limitedFile) Preallocate(offset, length int64) error {
 
 // smallVideoScenario deletes, in random order, the videos with which a node has filled its only working volume.
 type smallVideoScenario struct {
-	fragmentBytes     int
-	totalBytes        int64
-	isReserveTaken    bool
-	hasAbortedUploads bool // Their markers take all space that they may.
+	fragmentBytes      int
+	totalBytes         int64
+	isReserveTaken     bool
+	hasAbortedUploads  bool // Their markers take all space that they may.
+	lacksCommitMarkers bool
 }
 
 func TestDeletesOfSmallVideosFreeAFullDisk(t *testing.T) {
 	t.Parallel()
-	scenarios := []smallVideoScenario{{3000, 4 << 20, true, false}, {700, 4 << 20, false, true}, {700, 4 << 20, true, false}}
+	scenarios := []smallVideoScenario{{3000, 4 << 20, true, false, false}, {700, 4 << 20, false, true, false}, {700, 4 << 20, true, false, false}}
 	if isRaceBuild {
 		scenarios = scenarios[:1]
 	}
@@ -164,7 +134,7 @@ func TestDeletesOfSmallVideosFreeAFullDisk(t *testing.T) {
 
 // fillVolume returns a store whose only working volume refuses further fragments, and those that it has.
 func (scenario smallVideoScenario) fillVolume(t *testing.T) (*harness, limitedFileSystem, []blobstore.Record) {
-	limited := limitedFileSystem{spaceLimit: &spaceLimit{totalBytes: scenario.totalBytes, dataBytes: map[fileVersion]int64{}}}
+	limited := limitedFileSystem{spaceLimit: &spaceLimit{totalBytes: scenario.totalBytes}}
 	harness := newDiskHarness(t, func(options *blobstore.Options) {
 		limited.root = options.CapacityDirectories[0]
 		options.WrapFileSystem = func(base vfs.FS) vfs.FS { return limitedFileSystem{base, limited.spaceLimit} }
@@ -178,7 +148,9 @@ func (scenario smallVideoScenario) fillVolume(t *testing.T) (*harness, limitedFi
 			harness.expectSuccess(harness.Drop(storetest.ListKeys(batch)))
 			break
 		}
-		storetest.PutRecords(t, harness, storetest.NewRecords(len(fragments), smallVideoBatchCount, blobstore.KindCommitMarker, 0)...)
+		if !scenario.lacksCommitMarkers {
+			storetest.PutRecords(t, harness, storetest.NewRecords(len(fragments), smallVideoBatchCount, blobstore.KindCommitMarker, 0)...)
+		}
 		if fragments = append(fragments, batch...); len(fragments)%(25*smallVideoBatchCount) == 0 {
 			time.Sleep(time.Minute + time.Millisecond)
 		}

@@ -27,7 +27,7 @@ func (volume *volume) openHandle() error {
 // failIfReplaced fails the volume if its path leads to another directory, or its identity file was removed or replaced.
 // It leaves an I/O error to badSectorTracker.probeDisk.
 func (volume *volume) failIfReplaced() {
-	current, err := volume.readCodec()
+	current, _, err := volume.readCodec()
 	if err == nil && *current != *volume.codec {
 		err = fmt.Errorf("%w: the secret has changed", ErrForeign)
 	}

@@ -83,10 +83,12 @@ func isDelete(op *operation) bool { return isTombstoneWrite(op) && !op.ID.IsAbor
 func (volume *volume) leavesHeadroom(operations []*operation, pendingBytes int64) bool {
 	headroomBytes := volume.getRelocationHeadroomBytes()
 	switch {
-	case operations[0].isRelocation || slices.ContainsFunc(operations, freesPage):
+	case operations[0].isRelocation || operations[0].isInPlace || slices.ContainsFunc(operations, freesPage):
 		return true
 	case !slices.ContainsFunc(operations, isTombstoneWrite):
 		return !volume.hasSpaceOnlyForTombstones()
+	case volume.canOverwriteRecords() && slices.ContainsFunc(operations, makesGarbage): // A refused one is written in place.
+		return volume.checkAvailableBytes(max(headroomBytes, minStepwiseRelocationBytes)+pendingBytes) == nil
 	case headroomBytes < 2*pageBytes || !volume.maintenance.isStarted(): // No relocation could use the headroom.
 		return true
 	case slices.ContainsFunc(operations, makesGarbage):
@@ -123,15 +125,20 @@ func (volume *volume) commitAboveHeadroom(operations []*operation) {
 	volume.commitWithBallast(operations)
 }
 
-// retryTombstones repeats the deletes among records whose errs are ErrFull, while maintenance may free space for them.
-// After a wait in vain, deletes do not wait for a while, so that they do not queue up on a disk that stays full.
-func (store *DiskStore) retryTombstones(records []Record, errs []error) {
-	var refused []int
+// listRefusedDeletes returns the indexes of the deletes among records whose errs are ErrFull.
+func listRefusedDeletes(records []Record, errs []error) (refused []int) {
 	for index, err := range errs {
 		if record := &records[index]; record.Kind == KindTombstone && errors.Is(err, ErrFull) && !record.ID.IsAbortMarker() {
 			refused = append(refused, index)
 		}
 	}
+	return refused
+}
+
+// retryTombstones repeats the deletes among records whose errs are ErrFull, while maintenance may free space for them.
+// After a wait in vain, deletes do not wait for a while, so that they do not queue up on a disk that stays full.
+func (store *DiskStore) retryTombstones(records []Record, errs []error) {
+	refused := listRefusedDeletes(records, errs)
 	if len(refused) == 0 {
 		return
 	}
@@ -139,7 +146,7 @@ func (store *DiskStore) retryTombstones(records []Record, errs []error) {
 	mayWait := lastTimeout == nil || time.Since(*lastTimeout) >= reclamationWaitBackoff
 	for deadline := time.Now().Add(maxReclamationWait); len(refused) > 0; {
 		batch := refused[:min(len(refused), maxRetriedTombstoneCount)]
-		store.putRecords(records, slices.Clone(batch), errs)
+		store.putRecords(records, slices.Clone(batch), errs, false)
 		switch {
 		case !slices.ContainsFunc(batch, func(index int) bool { return errors.Is(errs[index], ErrFull) }):
 			refused = refused[len(batch):]

@@ -175,7 +175,7 @@ func CountFormatted(options Options) (int, error) {
 func CheckIdentities(options Options) error {
 	specs, err := options.listVolumeSpecs()
 	for _, spec := range specs {
-		_, identityErr := spec.readCodec()
+		_, _, identityErr := spec.readCodec()
 		if identityErr == nil {
 			return nil
 		}
@@ -184,16 +184,16 @@ func CheckIdentities(options Options) error {
 	return err
 }
 
-// readCodec verifies the volume's identity.
-func (spec *volumeSpec) readCodec() (*codec, error) {
+// readCodec verifies the volume's identity, and also returns its format version.
+func (spec *volumeSpec) readCodec() (*codec, clustermap.FormatVersion, error) {
 	document, _, err := spec.readIdentity()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, ErrUnformatted
+		return nil, 0, ErrUnformatted
 	case err != nil:
-		return nil, fmt.Errorf("read identity: %w", err)
+		return nil, 0, fmt.Errorf("read identity: %w", err)
 	case document.owner != spec.owner || len(document.Secret) != secretBytes:
-		return nil, fmt.Errorf("%w: actual=%+v expected=%+v", ErrForeign, document.owner, spec.owner)
+		return nil, 0, fmt.Errorf("%w: actual=%+v expected=%+v", ErrForeign, document.owner, spec.owner)
 	}
-	return &codec{secret: [secretBytes]byte(document.Secret)}, nil
+	return &codec{secret: [secretBytes]byte(document.Secret)}, document.FormatVersion, nil
 }

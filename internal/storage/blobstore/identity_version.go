@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ func (store *DiskStore) RaiseFormatVersion(version clustermap.FormatVersion) err
 			err = errors.Join(err, fmt.Errorf("raise formatVersion=%d: directory=%q: %w", version, volume.path, raiseErr))
 		} else {
 			volume.raisedFormatVersion = version
+			volume.storedFormatVersion.Store(max(volume.storedFormatVersion.Load(), uint32(version)))
 		}
 	}
 	return err
@@ -41,7 +43,14 @@ func (store *DiskStore) RaiseFormatVersion(version clustermap.FormatVersion) err
 func (volume *volume) raiseIdentityUnlessStalled(version clustermap.FormatVersion) error {
 	var raiseErr error
 	done := volume.identityWriter.Submit(func() {
-		raiseErr = volume.runInterruptibly(func() error { return volume.raiseIdentity(version) })
+		raiseErr = volume.runInterruptibly(func() error {
+			err := volume.raiseIdentity(version)
+			if isOutOfSpace(err) { // The backup needs one page, and a volume without free space accepts deletes only after the raise.
+				volume.releaseBallast()
+				err = cmp.Or(volume.removeFile(probeFileName), volume.syncEntries(), volume.raiseIdentity(version))
+			}
+			return err
+		})
 	})
 	if err := diskmonitor.WaitUnlessStalled(done, volume.checkWritable); err != nil {
 		return err

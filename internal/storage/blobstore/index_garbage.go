@@ -30,11 +30,12 @@ func (index *index) queueGarbage(id *videoid.ID, record location, updated locati
 		index.deadBlobs = append(index.deadBlobs, dead)
 	}
 	segment := index.segments[dead.Segment]
+	deadBytes := recordBytes - updated.findLiveBytes(record.position) // A tombstone in place keeps the header.
 	if recordBytes == headerBytes {
-		segment.ErasedBytes += recordBytes
+		segment.ErasedBytes += deadBytes
 		return
 	}
-	segment.deadRecords, segment.deadRecordBytes = append(segment.deadRecords, dead), segment.deadRecordBytes+recordBytes
+	segment.deadRecords, segment.deadRecordBytes = append(segment.deadRecords, dead), segment.deadRecordBytes+deadBytes
 	if recordBytes >= minPunchBytes {
 		index.unerasedSince[dead.Segment] = time.Time{}
 	} else if _, isQueued := index.unerasedSince[dead.Segment]; !isQueued {

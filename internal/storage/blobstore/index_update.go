@@ -16,11 +16,25 @@ func (index *index) applyOperations(operations []*operation) {
 		} else {
 			index.unloggedDropVersion = index.version
 		}
-		index.tailRecordCount++
-		op.previous = *op.entry
-		*op.entry = op.previous.applyRecord(&op.header, op.at)
-		index.replaceEntry(&op.ID, op.previous, *op.entry)
+		index.applyToEntry(op)
 	}
+}
+
+// applyOverwrites publishes fsynced tombstones in place. Like an unlogged drop, they need erasure marks until the next checkpoint.
+func (index *index) applyOverwrites(operations []*operation) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.unloggedDropVersion = index.version
+	for _, op := range operations {
+		index.applyToEntry(op)
+	}
+}
+
+func (index *index) applyToEntry(op *operation) {
+	index.tailRecordCount++
+	op.previous = *op.entry
+	*op.entry = op.previous.applyRecord(&op.header, op.at)
+	index.replaceEntry(&op.ID, op.previous, *op.entry)
 }
 
 func (index *index) advanceLogEnd(record *header, at position) {

@@ -55,6 +55,16 @@ func (entry locations) findRecord(kind Kind, fragment uint8) (location, bool) {
 	return location{}, false
 }
 
+// findLiveBytes returns the space that the record at a position takes in its segment, or 0 if entry has none there.
+func (entry locations) findLiveBytes(at position) int64 {
+	for _, candidate := range entry {
+		if candidate.position == at {
+			return candidate.getSegmentBytes()
+		}
+	}
+	return 0
+}
+
 func (entry locations) hasKind(kind Kind) bool {
 	return slices.ContainsFunc(entry, func(candidate location) bool { return candidate.kind == kind })
 }
@@ -63,6 +73,8 @@ func (entry locations) hasKind(kind Kind) bool {
 func (entry locations) applyRecord(record *header, at position) locations {
 	added := location{position: at, kind: record.Kind, fragment: record.Fragment, payloadBytes: record.length}
 	switch {
+	case record.action == actionDrop && record.Kind == KindTombstone && entry.findLiveBytes(record.getDropTarget()) > 0:
+		return nil // In a replay, entry may still have the records that a tombstone in place has superseded.
 	case record.action == actionDrop:
 		// A drop removes the key's record at its target position or at any earlier one. Replay skips a target whose
 		// bytes were reclaimed, and the older record that the target had replaced would otherwise stay in entry.
@@ -71,6 +83,8 @@ func (entry locations) applyRecord(record *header, at position) locations {
 		})
 	case record.action == actionVoid, record.Kind != KindTombstone && entry.hasKind(KindTombstone):
 		return entry
+	case record.isInPlace:
+		added.payloadBytes = 0
 	case record.action == actionLink:
 		added.blob = record.argument
 	default:

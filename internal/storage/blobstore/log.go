@@ -30,7 +30,7 @@ type operation struct {
 	isForced bool
 
 	// Results.
-	at       position
+	at       position // set by the submitter for a tombstone in place
 	previous locations
 	err      error
 }
@@ -137,7 +137,7 @@ func (log *segmentLog) closeSegment() {
 // commitBatch needs one fdatasync, plus one for each segment boundary that the batch crosses.
 func (log *segmentLog) commitBatch(batch []*operation) {
 	log.commitCount.Add(1)
-	for len(batch) > 0 {
+	for batch = log.commitOverwrites(batch); len(batch) > 0; {
 		committedCount, err := log.appendDurably(batch)
 		if errors.Is(err, errFileDamaged) {
 			committedCount, err = log.appendDurably(batch)

@@ -235,7 +235,9 @@ func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
 			entry = record.previous
 		}
 		for _, old := range entry {
-			if record.Kind == KindTombstone || (old.kind == record.Kind && old.fragment == record.Fragment) {
+			// The compaction of a drop voids the header of its target.
+			isOverwritten := volumeIndex == record.volumeIndex && old.position == record.at
+			if record.Kind == KindTombstone && !isOverwritten || (old.kind == record.Kind && old.fragment == record.Fragment) {
 				mutation.queueDrop(record.video, volumeIndex, old)
 			}
 		}

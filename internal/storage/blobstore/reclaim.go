@@ -166,7 +166,7 @@ func (volume *volume) voidRecords(file vfs.File, positions []position) error {
 			return err
 		}
 		record.length = record.getInlineBytes()
-		record.action = actionVoid
+		record.action, record.isInPlace = actionVoid, false
 		if _, err := file.WriteAt(volume.codec.appendHeader(nil, &record, at), int64(at.Offset)); err != nil {
 			return err
 		}

@@ -17,10 +17,10 @@ import (
 //
 //	offset size
 //	     0    1  magic, 0xC7
-//	     1    1  bits 0-1: kind; bits 4-5: action; bit 7: first record of a group commit
+//	     1    1  bits 0-1: kind; bits 4-5: action; bit 6: tombstone in place (inplace.go); bit 7: first record of a group commit
 //	     2    1  fragment index
 //	     3    4  argument: profile (put), blob number (link), target segment (drop)
-//	     7    4  length: payload bytes (put, link, void), target offset (drop)
+//	     7    4  length: payload bytes (put, link, void), target offset (drop). Those of a tombstone in place are garbage
 //	    11   78  video ID
 //	    89    8  tag: XXH64 of the volume secret, the segment number, the offset and bytes 0 to 88
 //	    97       payload (put and void): blocks of up to 4096 bytes, each followed by its CRC-32C
@@ -37,6 +37,7 @@ const (
 	kindMask       = 0x03
 	actionShift    = 4
 	actionMask     = 0x03
+	inPlaceFlag    = 0x40
 	batchStartFlag = 0x80
 
 	blockBytes       = 4096
@@ -71,6 +72,7 @@ type header struct {
 	Key
 	action       action
 	isBatchStart bool
+	isInPlace    bool
 	argument     uint32
 	length       uint32
 }
@@ -131,6 +133,9 @@ func (codec *codec) appendHeader(destination []byte, header *header, at position
 	if header.isBatchStart {
 		flags |= batchStartFlag
 	}
+	if header.isInPlace {
+		flags |= inPlaceFlag
+	}
 	start := len(destination)
 	destination = append(destination, headerMagic, flags, header.Fragment)
 	destination = binary.LittleEndian.AppendUint32(destination, header.argument)
@@ -149,6 +154,7 @@ func (codec *codec) parseHeader(source []byte, at position) (header, bool) {
 		Key:          Key{ID: videoid.ID(source[idOffset:tagOffset]), Kind: Kind(source[1] & kindMask), Fragment: source[2]},
 		action:       action(source[1] >> actionShift & actionMask),
 		isBatchStart: source[1]&batchStartFlag != 0,
+		isInPlace:    source[1]&inPlaceFlag != 0,
 		argument:     binary.LittleEndian.Uint32(source[3:]),
 		length:       binary.LittleEndian.Uint32(source[7:]),
 	}, true

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -32,9 +33,11 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 	if err := volume.openHandle(); err != nil {
 		return result, err
 	}
-	if volume.codec, err = volume.readCodec(); err != nil {
+	var storedVersion clustermap.FormatVersion
+	if volume.codec, storedVersion, err = volume.readCodec(); err != nil {
 		return result, err
 	}
+	volume.storedFormatVersion.Store(uint32(storedVersion))
 	if volume.isCopy, err = volume.hasCopiedDocument(); err != nil {
 		return result, err
 	}
@@ -160,11 +163,11 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	replay.compareWithDocuments()
 	volume.auditSegments(segments)
 	tombstoneCount := volume.index.getUsage().RecordCounts[KindTombstone]
-	if err := volume.verifyMarkedSegments(segments); err != nil {
+	if err := replay.verifyMarkedSegments(segments); err != nil {
 		return result, err
 	}
 	// The replay has not found the copy of a relocated tombstone.
-	replay.hasLostRecords = replay.hasLostRecords || volume.index.getUsage().RecordCounts[KindTombstone] < tombstoneCount
+	replay.hasLostRecords = replay.hasLostRecords || volume.index.getUsage().RecordCounts[KindTombstone] < tombstoneCount+replay.inPlaceCount
 	if err := volume.dropReplicasWithoutBlob(blobs); err != nil {
 		return result, err
 	}
@@ -218,6 +221,8 @@ type replayer struct {
 	contiguousEnds map[uint32]uint32
 	// pending has the scanned records that are not applied yet, so that one sweep of the index finds all their entries.
 	pending []scannedRecord
+	// inPlaceCount is the number of tombstones that recoverTombstoneInPlace has added.
+	inPlaceCount int64
 }
 
 type scannedRecord struct {

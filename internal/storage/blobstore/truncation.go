@@ -96,6 +96,13 @@ func (replayer *replayer) checkSkippedBytes(records *scanner) {
 	})
 }
 
+// checkMarkedSegment detects invalid bytes that the replay has not seen. They may have been a tombstone in place.
+func (replayer *replayer) checkMarkedSegment(records *scanner) {
+	if records.skippedBytes > replayer.latest.SkippedBytes[records.segment] && records.firstGap.isBefore(replayer.start) {
+		replayer.recordShortLog()
+	}
+}
+
 // compareWithDocuments follows the replay.
 func (replayer *replayer) compareWithDocuments() {
 	index, start := replayer.volume.index, replayer.start

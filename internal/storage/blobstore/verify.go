@@ -112,6 +112,9 @@ func verifyRun(file io.ReaderAt, run []locatedRecord, keys []Key, isIntact []boo
 func (location location) matchesHeader(id *videoid.ID, actual *header) bool {
 	expected := location.getHeader(*id)
 	expected.isBatchStart = actual.isBatchStart
+	if actual.isInPlace {
+		expected.isInPlace, expected.length = true, actual.length
+	}
 	return *actual == expected
 }
 

@@ -45,12 +45,14 @@ type volume struct {
 	shouldRewriteSegments bool // those that are copy-on-write
 	// erasureTakesSpace means that the file system is copy-on-write, and that the volume cannot disable that.
 	erasureTakesSpace bool
-	codec             *codec
-	index             *index
-	files             fileCache
-	badSectors        *badSectorTracker
-	log               segmentLog
-	space             spaceBudget
+	// storedFormatVersion is the clustermap.FormatVersion in the identity file.
+	storedFormatVersion atomic.Uint32
+	codec               *codec
+	index               *index
+	files               fileCache
+	badSectors          *badSectorTracker
+	log                 segmentLog
+	space               spaceBudget
 
 	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
 	erasureDueSince atomic.Pointer[time.Time]
@@ -58,10 +60,10 @@ type volume struct {
 
 	// Owned by reclaimSpace.
 	unauditedSegments []uint32
-	markedFiles       map[string]struct{} // the names of the files with an erasure mark
 	burstStartedAt    time.Time
 	pacingDeadline    time.Time // zero in an unpaced round
 
+	marks           erasureMarks
 	stamp           stampCounter
 	stateWriter     workers.Latest
 	identityWriter  workers.Latest

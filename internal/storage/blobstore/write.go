@@ -22,13 +22,14 @@ func (store *DiskStore) Put(records []Record) []error {
 			remaining = append(remaining, index)
 		}
 	}
-	store.putRecords(records, remaining, errs)
+	store.putRecords(records, remaining, errs, false)
+	store.putRecords(records, listRefusedDeletes(records, errs), errs, true)
 	store.retryTombstones(records, errs)
 	return errs
 }
 
-// putRecords stores records[index], and sets errs[index], for each index of remaining.
-func (store *DiskStore) putRecords(records []Record, remaining []int, errs []error) {
+// putRecords stores records[index], and sets errs[index], for each index of remaining. isInPlace requires tombstones.
+func (store *DiskStore) putRecords(records []Record, remaining []int, errs []error, isInPlace bool) {
 	// Each further attempt follows a failed commit, and avoids the volumes that refused one.
 	refusals := make([]error, len(store.specs))
 	for attempt := 0; attempt < len(store.specs) && len(remaining) > 0; attempt++ {
@@ -37,7 +38,7 @@ func (store *DiskStore) putRecords(records []Record, remaining []int, errs []err
 			ids[position] = records[index].ID
 		}
 		if err := store.mutateAvailableVideos(ids, func(mutation *mutation) error {
-			batch := putBatch{mutation: mutation, refusals: refusals, errs: errs}
+			batch := putBatch{mutation: mutation, refusals: refusals, errs: errs, isInPlace: isInPlace}
 			remaining = batch.putRecords(records, remaining)
 			return nil
 		}); err != nil {
@@ -52,8 +53,9 @@ func (store *DiskStore) putRecords(records []Record, remaining []int, errs []err
 // putBatch is one attempt to store the records of a Put.
 type putBatch struct {
 	*mutation
-	refusals []error // per volume
-	errs     []error // per record
+	refusals  []error // per volume
+	errs      []error // per record
+	isInPlace bool    // see inplace.go
 
 	freeSpaces    []*freeSpace // per volume, measured on first use
 	verifiedFiles map[*volume]verifiedFiles
@@ -94,7 +96,9 @@ func (batch *putBatch) commitPlanned() {
 	batch.commitAndSupersede()
 	for _, put := range batch.planned {
 		put.video.lastPlan = 0
-		batch.volumes[put.volumeIndex].space.pendingBytes.Add(-put.getRecordBytes())
+		if !put.isInPlace {
+			batch.volumes[put.volumeIndex].space.pendingBytes.Add(-put.getRecordBytes())
+		}
 		if put.err != nil {
 			batch.errs[put.recordIndex], batch.refusals[put.volumeIndex] = put.err, put.err
 			batch.failed = append(batch.failed, put.recordIndex)
@@ -139,6 +143,9 @@ func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex
 	if requiredVolumeIndex >= 0 && batch.isStored(video, requiredVolumeIndex, record) {
 		return nil
 	}
+	if batch.isInPlace {
+		return batch.planOverwrite(video, record, recordIndex)
+	}
 	if record.Kind == KindReplica {
 		requiredVolumeIndex = -1 // The old replica is dropped from wherever it is.
 	}
@@ -155,9 +162,13 @@ func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex
 	}
 	queued := batch.queueRecord(video, volumeIndex, newHeader)
 	queued.payload = payloadParts{record.Payload, record.Trailer}
-	batch.planned = append(batch.planned, plannedPut{queued, recordIndex, video.lastPlan})
-	video.lastPlan = len(batch.planned)
+	batch.addPlan(queued, recordIndex)
 	return nil
+}
+
+func (batch *putBatch) addPlan(queued *queuedRecord, recordIndex int) {
+	batch.planned = append(batch.planned, plannedPut{queued, recordIndex, queued.video.lastPlan})
+	queued.video.lastPlan = len(batch.planned)
 }
 
 // isStored compares the bytes on disk, so that a repeated Put needs no space and yet replaces a corrupt copy.

@@ -20,10 +20,7 @@ Compaction also lost space: below about 12% of garbage, its checkpoint took more
 **Cost.** The ballast takes up to 12 bytes per record, plus 64 KiB. A delete on a full disk can wait 2 s. While checkpoints stop, a restart replays a longer tail and verifies the relocated segments.
 
 **Limits.** Each emptied segment keeps one page until a checkpoint. With fragments of 33 bytes on a disk of 6 MiB, whose segments have 96 KiB, all 17,160 deletes succeeded, but freed only 0.4 MB.
-On ext4 a segment's extent tree can take another page. With segments of 64 KiB, on a disk of 4 MiB whose reserve abort markers had used, deletes were then refused in 7 of 30 runs.
-The test counts only data pages, because other processes' writes decide the number of extents. Real processes on ext4 disks of 10 MiB completed every delete.
-A disk that an earlier release has left with 0 bytes and no ballast needs a few free pages from the operator (`TestDeletesSucceedWithoutFreeBytesOrBallast`, an expected failure).
-If another program has also taken the reserve, deletes of 33-byte fragments are refused on disks of 2 and 3 MiB, and free 1.7 MB on one of 6 MiB (`TestDeletesOfTinyFragmentsFreeATinyVolume`, an expected failure).
+Deletes were still refused where the extent trees of ext4 took the headroom, on a disk without a ballast, and with tiny fragments. [Tombstones in place](deletes-needed-a-free-page.md) ended that.
 
 **Tests.** `TestDeletesOfSmallVideosFreeAFullDisk`, `TestRestartCountsNoRelocatedRecordWhoseCopyIsErased` and `TestCorruptCopyOfRelocatedTombstoneClearsValues`.
 
