@@ -17,6 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 var (
@@ -33,7 +34,8 @@ func TestClusterScenarios(t *testing.T) {
 		"lost region keeps its slots":    testLostRegionKeepsSlots,
 		"everything restarts":            testEverythingRestarts,
 		"empty disk rejoins":             testEmptyDiskRejoins,
-		"old disk rejoins":               testOldDiskRejoins,
+		"old disk rejoins":               func(t *testing.T, cluster *controltest.Cluster) { testOldDiskRejoins(t, cluster, "") },
+		"old snapshot rejoins":           func(t *testing.T, cluster *controltest.Cluster) { testOldDiskRejoins(t, cluster, "controller.lock") },
 		"two wiped need recovery":        testTwoWipedNeedRecovery,
 		"failed recovery is repeated":    testFailedRecoveryIsRepeated,
 		"late change is refused":         testChangeOfEndedLeadershipIsRefused,
@@ -233,11 +235,11 @@ func testEmptyDiskRejoins(t *testing.T, cluster *controltest.Cluster) {
 	checkControllerVotes(t, cluster, name)
 }
 
-// Without the check of its log, the follower would panic on the leader's first heartbeat.
-func testOldDiskRejoins(t *testing.T, cluster *controltest.Cluster) {
+// Without the check of its log, the follower would panic on the leader's first heartbeat. Every file but keptName is
+// restored. A directory that keeps its empty lock file does not count as a copy, as with a block-level snapshot.
+func testOldDiskRejoins(t *testing.T, cluster *controltest.Cluster, keptName string) {
 	name := cluster.Controllers[(slices.Index(cluster.Controllers, cluster.GetStatus().Leader)+1)%len(cluster.Controllers)]
-	// Only etcd's files are restored, so that the directory does not count as a copy, as with a block-level snapshot.
-	directory, backup := filepath.Join(cluster.GetDataDirectory(name), "etcd"), filepath.Join(t.TempDir(), "backup")
+	directory, backup := cluster.GetDataDirectory(name), filepath.Join(t.TempDir(), "backup")
 	cluster.StopController(name)
 	if err := os.CopyFS(backup, os.DirFS(directory)); err != nil {
 		t.Fatal(err)
@@ -246,6 +248,9 @@ func testOldDiskRejoins(t *testing.T, cluster *controltest.Cluster) {
 	cluster.WaitForVoters(3)
 	toggleDemotion(t, cluster)
 	cluster.StopController(name)
+	if keptName != "" {
+		testsupport.RequireSuccess(t, os.Rename(filepath.Join(directory, keptName), filepath.Join(backup, keptName)))
+	}
 	if err := errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)); err != nil {
 		t.Fatal(err)
 	}
