@@ -11,6 +11,9 @@ import (
 
 // A volume joins a serving store without delaying it. A scan reconciles the videos as they are, and each mutation that
 // ends after the scan has begun reconciles its own videos before it returns. Only then is the volume published.
+//
+// Repair may have copied every record of the volume meanwhile. So the scan drops its duplicates only from its index, and one
+// checkpoint replaces a commit for each step. Nothing reads or erases them before that, and a crash repeats the join.
 
 var errConflictsRemain = errors.New("a mutation could not reconcile its videos with the joining volume")
 
@@ -55,7 +58,11 @@ func (store *DiskStore) attachVolume(opened *opening) error {
 	joining := &attachment{set: &set}
 	store.joining.Store(joining)
 	defer store.joining.Store(nil)
-	if err := store.reconcileVolumes(&set, nil, true); err != nil {
+	scanned := set
+	if opened.volume.hasSpaceToCheckpointDrops() {
+		scanned.unloggedVolume = opened.volume
+	}
+	if err := store.reconcileVolumes(&scanned, nil, true); err != nil {
 		return err
 	}
 	return store.state.addMember(opened, &set, func() error {
@@ -69,6 +76,40 @@ func (store *DiskStore) attachVolume(opened *opening) error {
 		}
 		return nil
 	})
+}
+
+// hasSpaceToCheckpointDrops reports space for the table of the longest tail that drops of the volume's records can make.
+func (volume *volume) hasSpaceToCheckpointDrops() bool {
+	var recordCount int64
+	for _, count := range volume.index.getUsage().RecordCounts {
+		recordCount += count
+	}
+	canMerge, _ := volume.checkCheckpointSpace(min(recordCount, maxReplayRecordCount) * indexEntryBytes) // It is false after an error.
+	return canMerge
+}
+
+// applyUnloggedDrops takes the drops of unloggedVolume out of the queues, and applies them to its index.
+func (mutation *mutation) applyUnloggedDrops() {
+	volume := mutation.unloggedVolume
+	if volume == nil || !volume.isHealthy() {
+		return
+	}
+	volumeIndex := slices.Index(mutation.volumes, volume)
+	volume.index.applyOperations(listOperations(mutation.queues[volumeIndex]))
+	mutation.queues[volumeIndex] = nil
+}
+
+// persistUnloggedDrops ends the scan of a join. If the disk has filled meanwhile, the volume serves like any other with unlogged drops.
+func (set *volumeSet) persistUnloggedDrops() error {
+	volume := set.unloggedVolume
+	if volume == nil || !volume.index.hasUnloggedDrops() {
+		return nil
+	}
+	err := volume.ignoreFailure(volume.runInterruptibly(volume.writeCheckpoint))
+	if errors.Is(err, ErrFull) {
+		set.requestReconciliation()
+	}
+	return ignoreFull(err)
 }
 
 // reconcileWithJoiningVolume follows a mutation of ids on the volumes of mutated.

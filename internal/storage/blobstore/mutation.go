@@ -164,12 +164,16 @@ func (mutation *mutation) commitQueues() (records []*queuedRecord, err error) {
 	return records, err
 }
 
-func (volume *volume) commitQueue(queue []*queuedRecord) {
+func listOperations(queue []*queuedRecord) []*operation {
 	operations := make([]*operation, len(queue))
 	for index, queued := range queue {
 		operations[index] = &queued.operation
 	}
-	volume.commitAboveHeadroom(operations)
+	return operations
+}
+
+func (volume *volume) commitQueue(queue []*queuedRecord) {
+	volume.commitAboveHeadroom(listOperations(queue))
 	volume.limitTail()
 	volume.scheduleMaintenance()
 }

@@ -132,7 +132,7 @@ func (store *DiskStore) reconcileAllVideos(set *volumeSet) (firstErr error) {
 		}
 		firstErr = cmp.Or(firstErr, store.reconcileVideos(set, slices.Compact(sharedIDs)))
 	}
-	return firstErr
+	return cmp.Or(firstErr, set.persistUnloggedDrops())
 }
 
 func (store *DiskStore) reconcileVideos(set *volumeSet, ids []videoid.ID) (err error) {
@@ -142,7 +142,9 @@ func (store *DiskStore) reconcileVideos(set *volumeSet, ids []videoid.ID) (err e
 			healthyCount := set.countHealthy()
 			stepErr = store.withMutation(set, step, func(mutation *mutation) error { return mutation.dropConflictingRecords(healthyCount) })
 		}
-		err = errors.Join(err, stepErr)
+		if err = errors.Join(err, stepErr); set.unloggedVolume != nil {
+			set.unloggedVolume.limitTail()
+		}
 	}
 	return err
 }
@@ -157,7 +159,7 @@ func (mutation *mutation) dropConflictingRecords(healthyCount int) (err error) {
 	if mutation.countHealthy() != healthyCount {
 		return errVolumesChanged
 	}
-	if !mutation.commitForcedDrops() {
+	if mutation.applyUnloggedDrops(); !mutation.commitForcedDrops() {
 		return errors.Join(err, fmt.Errorf("drops of duplicate records are not durable: videoCount=%d", len(mutation.videos)))
 	}
 	return err

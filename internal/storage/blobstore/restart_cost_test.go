@@ -1,7 +1,6 @@
 package blobstore_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestListingOfReplicasAfterStartReadsNoIndex(t *testing.T) {
@@ -68,6 +66,17 @@ func countLateJoinOperations(t *testing.T, videoCount int) (readCount, syncCount
 		close(resumed)
 		<-joined
 		readCount, syncCount = disk.readCount.Load()-startCount, totalSyncCount.Load()-startSyncCount
+		harness.options.OnVolumeChange = nil
+		harness.crashAndRestart() // It scans no index, so the drops must be durable.
+		actualCount := 0
+		for _, group := range harness.ListGroups() {
+			for _, digest := range harness.GetDigests(group, blobstore.KindCommitMarker) {
+				actualCount += int(digest.Count)
+			}
+		}
+		if actualCount != videoCount {
+			t.Errorf("commitMarkerCount=%d after a crash, expected videoCount=%d", actualCount, videoCount)
+		}
 		harness.expectSuccess(harness.Close())
 		time.Sleep(time.Minute)
 	})
@@ -81,14 +90,11 @@ func TestReadsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
 	}
 }
 
-// The join drops the duplicates with one commit per 512 videos.
 func TestSyncsOfLateJoinDoNotGrowWithLibrary(t *testing.T) {
-	var violation error
 	_, smallCount := countLateJoinOperations(t, 300)
 	if _, largeCount := countLateJoinOperations(t, 20_000); largeCount > 2*smallCount {
-		violation = fmt.Errorf("syncCount=%d for videoCount=20000, and syncCount=%d for videoCount=300", largeCount, smallCount)
+		t.Errorf("syncCount=%d for videoCount=20000, and syncCount=%d for videoCount=300", largeCount, smallCount)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // countOperations returns a counter of the operations below pathPrefix that a hard disk pays a seek for.

@@ -10,6 +10,8 @@ type volumeList []*volume
 type volumeSet struct {
 	volumes   volumeList
 	fastCount int
+	// unloggedVolume is set only for the scan of a join. Its drops are not logged, and a checkpoint makes them durable.
+	unloggedVolume *volume
 }
 
 // getVolumeIndex returns the index of the volume with the given rank in the order in which volumes are tried for a

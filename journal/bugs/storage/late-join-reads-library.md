@@ -11,7 +11,7 @@ The join verifies the copies on the serving volumes in runs, and does not read a
 A checkpoint writes its table in such windows too.
 
 **Result.** The same disk serves 3 s after the crash. If it first hangs for 45 s, in which repair copies all 800,000 commit markers, it joins 58 s after it answers again, most of that for the commits that drop the duplicates.
-That remains open: each commit covers 512 videos, whose locks it holds against writes of the serving store. `TestSyncsOfLateJoinDoNotGrowWithLibrary` is the expected failure.
+[Those commits were removed later](late-join-committed-each-step.md).
 
 **Rejected.** A join that examines only the videos changed since the start would need a log of those, and a second path for a volume that was away for longer. The scan keeps one rule: a volume serves only after a comparison with every other index.
 

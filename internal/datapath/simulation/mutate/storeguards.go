@@ -57,7 +57,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store erases only records that the index does not refer to", storeDirectory + "erase.go",
-			"return live.position == at", "return false",
+			"entry.findLiveBytes(at)", "0 * entry.findLiveBytes(at)",
 			"TestDeadPayloadsAreErased",
 		},
 		{
@@ -67,7 +67,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store coalesces only records that the index does not refer to", storeDirectory + "coalesce.go",
-			"return live.position == at", "return false",
+			"entry.findLiveBytes(at)", "0 * entry.findLiveBytes(at)",
 			"TestDeletesFreeSpaceWithoutCheckpoint",
 		},
 		{
@@ -104,6 +104,36 @@ func listStoreGuards() []guard {
 			"the store starts no replay inside a void record", storeDirectory + "truncation.go",
 			"max(logEnd.Offset, contiguousEnds[logEnd.Segment])", "max(logEnd.Offset, 0)",
 			"TestReplayStartsInNoVoidRecord",
+		},
+		{
+			"the store marks a segment before it writes a tombstone in place", storeDirectory + "inplace.go",
+			"err := volume.markSegment(number)", "err := error(nil)",
+			"TestPowerLossAtEveryStepOfTombstonesInPlace",
+		},
+		{
+			"the store fsyncs a tombstone in place", storeDirectory + "inplace.go",
+			"return file.SyncData()", "return nil",
+			"TestPowerLossAtEveryStepOfTombstonesInPlace",
+		},
+		{
+			"the store logs no drop whose compaction would void a tombstone in place", storeDirectory + "mutation.go",
+			"&& !isOverwritten", "&& (true || !isOverwritten)",
+			"TestDropsSpareTombstoneInPlace",
+		},
+		{
+			"the store counts a corrupt tombstone in place as lost", storeDirectory + "erasure_marks.go",
+			"defer replayer.checkMarkedSegment(records)", "",
+			"TestCorruptTombstoneInPlaceClearsValues",
+		},
+		{
+			"the store writes no tombstone in place that release 0.5.0 could meet", storeDirectory + "inplace.go",
+			"= clustermap.FormatVersion3", "= clustermap.FormatVersion2",
+			"TestTombstonesInPlaceNeedTheirFormatVersion",
+		},
+		{
+			"a joining volume serves only once its drops are durable", storeDirectory + "reconcile.go",
+			"set.persistUnloggedDrops()", "nil",
+			"TestSyncsOfLateJoinDoNotGrowWithLibrary",
 		},
 		{
 			"the store returns an overflowed replica only while it is the live record", storeDirectory + "overflow.go",
