@@ -40,14 +40,19 @@ func enterNamespace(t *testing.T) (isInside bool) {
 	return false
 }
 
-// applyProxySettings configures the namespace. With the kernel's defaults, a pause of the result would reset a closed socket.
-func applyProxySettings(t *testing.T) (pause time.Duration) {
-	enableLoopback(t)
-	settings, err := os.ReadFile(testcluster.GetSourcePath("deploy/sysctl/60-coralreel-proxy.conf"))
+// applyKernelSettings applies a file of deploy/sysctl to the namespace.
+func applyKernelSettings(t *testing.T, sourcePath string) {
+	settings, err := os.ReadFile(testcluster.GetSourcePath(sourcePath))
 	testcluster.Require(t, err)
 	for _, setting := range regexp.MustCompile(`(?m)^(net\.\S+) = (.*)$`).FindAllStringSubmatch(string(settings), -1) {
 		testcluster.Require(t, os.WriteFile("/proc/sys/"+strings.ReplaceAll(setting[1], ".", "/"), []byte(setting[2]), 0))
 	}
+}
+
+// applyProxySettings configures the namespace. With the kernel's defaults, a pause of the result would reset a closed socket.
+func applyProxySettings(t *testing.T) (pause time.Duration) {
+	enableLoopback(t)
+	applyKernelSettings(t, "deploy/sysctl/60-coralreel-proxy.conf")
 	// The kernel would reset the socket once the interval of its probes has reached this limit. Before Linux 6.15 it is fixed.
 	maxProbeInterval := time.Second
 	if os.WriteFile("/proc/sys/net/ipv4/tcp_rto_max_ms", []byte("1000"), 0) != nil {

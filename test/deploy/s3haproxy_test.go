@@ -94,15 +94,16 @@ func TestS3HAProxyPassesTheLargestMetadata(t *testing.T) {
 }
 
 // writePlainS3Configuration adapts deploy/haproxy/s3.cfg to run without TLS.
-func writePlainS3Configuration(site proxySite, address, firstGateway, secondGateway string) (path string) {
-	return site.adaptConfiguration("deploy/haproxy/s3.cfg",
+func writePlainS3Configuration(site proxySite, address, firstGateway, secondGateway string, replacements ...string) (path string) {
+	return site.adaptConfiguration("deploy/haproxy/s3.cfg", append(replacements,
 		":443 ssl", address+" #", "abns@${.FILE}", "abns@"+address, "user haproxy\n    group haproxy", "nbthread 2",
-		"default-server ssl", "#", "verifyhost s3.example.com", "", "s3-0.example.com:7480", firstGateway, "s3-1.example.com:7480", secondGateway)
+		"default-server ssl", "#", "verifyhost s3.example.com", "", "s3-0.example.com:7480", firstGateway, "s3-1.example.com:7480", secondGateway)...)
 }
 
-func startPlainS3HAProxy(site proxySite, firstGateway, secondGateway string) (url string) {
+func startPlainS3HAProxy(site proxySite, firstGateway, secondGateway string, replacements ...string) (url string) {
 	address := site.allocateAddress()
-	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", writePlainS3Configuration(site, address, firstGateway, secondGateway)), address)
+	path := writePlainS3Configuration(site, address, firstGateway, secondGateway, replacements...)
+	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
 }
 
 func startHangingGateways(t *testing.T) (nodes *hangingNodes, proxyURL string) {
