@@ -23,6 +23,7 @@ const sampleInterval = 500 * time.Millisecond
 type usage struct {
 	running, waiting time.Duration // On a core, and in the kernel's run queue.
 	cores            coreTimes
+	quotas           map[string]quotaPeriods
 }
 
 // subtract never returns a negative time, although the counters of a thread vanish with it.
@@ -33,6 +34,7 @@ func (current usage) subtract(previous usage) usage {
 			busySeconds: max(current.cores.busySeconds-previous.cores.busySeconds, 0),
 			idleSeconds: max(current.cores.idleSeconds-previous.cores.idleSeconds, 0),
 		},
+		quotas: subtractQuotaPeriods(current.quotas, previous.quotas),
 	}
 }
 
@@ -71,23 +73,27 @@ func (monitor *Monitor) CountRequest() { monitor.requestCount.Add(1) }
 // Run measures until ctx ends. It passes each error, such as a shortage of descriptors, to onError, and starts again.
 func (monitor *Monitor) Run(ctx context.Context, onError func(error)) {
 	var policy pollPolicy
+	cgroupDirectories, err := listCPUCgroups(procfs.DefaultMountPoint) // Once, as the runtime does for GOMAXPROCS.
+	if err != nil {
+		onError(err)
+	}
 	for wait.SleepUntilTick(ctx, time.Second) {
 		if monitor.requestCount.Load() == 0 {
 			continue
 		}
-		if err := monitor.sampleUntilIdle(ctx, &policy); err != nil {
+		if err := monitor.sampleUntilIdle(ctx, &policy, cgroupDirectories); err != nil {
 			onError(err)
 		}
 	}
 }
 
 // sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
-func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy) error {
+func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy, cgroupDirectories []string) error {
 	defer monitor.pollInterval.Store(0)
 	monitor.isSampling.Store(true)
 	defer monitor.isSampling.Store(false)
 	defer monitor.isSaturated.Store(false)
-	previous, err := readUsage()
+	previous, err := readUsage(cgroupDirectories)
 	monitor.requestCount.Store(0)
 	for err == nil {
 		startedAt := time.Now()
@@ -95,7 +101,7 @@ func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy)
 			break
 		}
 		var current usage
-		current, err = readUsage()
+		current, err = readUsage(cgroupDirectories)
 		growth, requestCount := current.subtract(previous), monitor.requestCount.Swap(0)
 		monitor.pollInterval.Store(int64(policy.computeInterval(growth, requestCount, time.Since(startedAt))))
 		monitor.isSaturated.Store(isSaturated(growth, time.Since(startedAt)))
@@ -105,7 +111,7 @@ func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy)
 	return err
 }
 
-func readUsage() (total usage, err error) {
+func readUsage(cgroupDirectories []string) (total usage, err error) {
 	threads, err := procfs.AllThreads(os.Getpid())
 	if err != nil {
 		return usage{}, fmt.Errorf("list threads: %w", err)
@@ -118,6 +124,9 @@ func readUsage() (total usage, err error) {
 		total.running += time.Duration(statistics.RunningNanoseconds)
 		total.waiting += time.Duration(statistics.WaitingNanoseconds)
 	}
-	total.cores, err = readCoreTimes()
+	if total.cores, err = readCoreTimes(); err != nil {
+		return usage{}, err
+	}
+	total.quotas, err = readQuotaPeriods(cgroupDirectories)
 	return total, err
 }

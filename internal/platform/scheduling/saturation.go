@@ -42,9 +42,10 @@ func sumCoreTimes(cores map[int64]procfs.CPUStat, allowedCores *unix.CPUSet) (to
 	return total
 }
 
-// isSaturated reports whether the process could not have done more in elapsed: its cores had no idle time, or it used
-// all of GOMAXPROCS, which follows a container's CPU limit.
+// isSaturated reports whether the process could not have done more in elapsed: its cores had no idle time, it used
+// all of GOMAXPROCS, or a CPU quota stopped it. The runtime rounds a quota up to a GOMAXPROCS of at least 2.
 func isSaturated(growth usage, elapsed time.Duration) bool {
 	return growth.cores.busySeconds >= minSaturatedShare*(growth.cores.busySeconds+growth.cores.idleSeconds) ||
-		growth.running.Seconds() >= minSaturatedShare*elapsed.Seconds()*float64(runtime.GOMAXPROCS(0))
+		growth.running.Seconds() >= minSaturatedShare*elapsed.Seconds()*float64(runtime.GOMAXPROCS(0)) ||
+		isQuotaExhausted(growth.quotas)
 }

@@ -36,7 +36,7 @@ func TestSaturationNeedsBusyCoresOrEveryProcessor(t *testing.T) {
 }
 
 func TestUsageIncludesTheAllowedCores(t *testing.T) {
-	total, err := readUsage()
+	total, err := readUsage(nil)
 	testsupport.RequireSuccess(t, err)
 	if total.cores.busySeconds == 0 {
 		t.Errorf("cores=%+v, expected the time for which they have run", total.cores)

@@ -22,6 +22,6 @@ Twelve nodes on a busy shared machine, in alternating runs. Its speed varied by 
 Filling the caches saturated these cores for seconds, so the mix still had refusals.
 
 **Cost.** One more file to read twice a second, while clients make requests. The first half second of an overload is not paced beyond those 50 ms.
-A node under a CPU quota far below `GOMAXPROCS` sees idle cores. It refuses no large view, as in release 0.4.0.
+A node under a CPU quota saw idle cores, and refused no large view, which has [its own fix](cpu-quota-refused-nothing.md).
 
 **Tests.** `gateway.TestHotViewsAreAdmittedBelowSaturation`, which now also limits each view to 100 ms, `admission.TestLimitOfLargeViewsEndsWithTheSaturation` and `scheduling.TestSaturationNeedsBusyCoresOrEveryProcessor`.
