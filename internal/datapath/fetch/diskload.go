@@ -62,7 +62,7 @@ func (machine *Machine) lacksDiskTime() bool {
 	hash := request.Range.ID.GetHash()
 	backlog := machine.getRegionBacklog(machine.region, 1)
 	if machine.width > remoteSpareCount {
-		backlog = max(backlog, machine.getRegionBacklog(machine.orderRemoteRegions(hash)[0], remoteSpareCount))
+		backlog = max(backlog, machine.getRegionBacklog(machine.orderShardRegions()[0], remoteSpareCount))
 	}
 	if request.IsHedge { // The first resolver has refused the view, or is waiting for the same disks.
 		backlog *= 3

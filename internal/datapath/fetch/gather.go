@@ -63,6 +63,18 @@ func (machine *Machine) describeOperation() admission.Operation {
 	return operation
 }
 
+func (machine *Machine) isBatched() bool {
+	return !machine.isBackground() && IsBatched(machine.clusterMap, machine.region, machine.goal.Request.Range.ID)
+}
+
+// orderShardRegions returns the other two regions in the order in which a rebuild asks them.
+func (machine *Machine) orderShardRegions() [2]int {
+	if machine.isBatched() {
+		return machine.orderRemoteRegions(uint64(machine.self)) // All of this node's batched rebuilds use one remote region.
+	}
+	return machine.orderRemoteRegions(machine.goal.Request.Range.ID.GetHash())
+}
+
 // orderRemoteRegions returns the other two regions, the better one first. Between equals seed decides, which spreads
 // the traffic over both links.
 func (machine *Machine) orderRemoteRegions(seed uint64) [2]int {
@@ -115,10 +127,8 @@ func (machine *Machine) planGather() {
 	plan.readsCapacityDisks = true
 	plan.usesBulkConnections = machine.getDiskOptions(true).Class == rpc.ClassBulk
 	machine.shards.resetShards(*chunkRange, plan.requiredCount, len(machine.slots), machine.generation)
-	seed := chunkRange.ID.GetHash()
-	isBatched := !machine.isBackground() && IsBatched(machine.clusterMap, machine.region, chunkRange.ID)
+	isBatched := machine.isBatched()
 	if isBatched {
-		seed = uint64(machine.self) // All of this node's batched rebuilds use one remote region.
 		machine.shards.isBatched = true
 		plan.waitsInDiskQueues = true
 		plan.localBatchDelay, plan.remoteBatchDelay = machine.driver.OpenBatch()
@@ -129,7 +139,7 @@ func (machine *Machine) planGather() {
 	} else if machine.isRefusable() && chunkRange.Count == 1 && plan.requiredCount > machine.width && !isBatched {
 		plan.spareCount = 1 // A client waits for its first chunk, so a shard is worth hiding a lost packet or a slow disk.
 	}
-	remoteRegions := machine.orderRemoteRegions(seed)
+	remoteRegions := machine.orderShardRegions()
 	localCount := len(plan.sources)
 	machine.addShardSources(remoteRegions[0])
 	machine.deferBusyHolders(plan.sources[localCount:])

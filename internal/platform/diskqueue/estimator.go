@@ -1,6 +1,9 @@
 package diskqueue
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// minDepth lets the device begin its next request without a wake-up of this process.
@@ -27,10 +30,19 @@ type estimator struct {
 	serviceTime time.Duration // the device's busy time per read
 	// busyReadCount counts the reads since the last that found the device idle.
 	busyReadCount int
+	// initialReadCount counts the first sampleCount reads, and initialBusyTime sums their service times without any limit.
+	initialReadCount int
+	initialBusyTime  time.Duration
 }
 
 // addRead takes a read that was in the device for latency, and ended serviceTime after the device's previous progress.
 func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDeviceIdle bool) {
+	maxLength := math.MaxInt
+	if estimator.initialReadCount < sampleCount {
+		estimator.initialReadCount++
+		estimator.initialBusyTime += serviceTime
+		maxLength = estimator.initialReadCount // The first sample must not outweigh the following ones.
+	}
 	if estimator.serviceTime == 0 {
 		estimator.idleLatency = min(max(latency, minEstimate), maxFirstSample)
 		estimator.serviceTime = estimator.idleLatency
@@ -38,7 +50,7 @@ func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDevic
 	}
 	maxSample := maxSampleFactor * max(estimator.idleLatency, estimator.serviceTime)
 	addSample := func(average *time.Duration, sample time.Duration, length int) {
-		*average = max(*average+(min(sample, maxSample)-*average)/time.Duration(length), minEstimate)
+		*average = max(*average+(min(sample, maxSample)-*average)/time.Duration(min(length, maxLength)), minEstimate)
 	}
 	if wasDeviceIdle {
 		// A rare sample stands for the reads since the previous one.
@@ -50,11 +62,23 @@ func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDevic
 	addSample(&estimator.serviceTime, serviceTime, max(sampleCount, 2*estimator.getDepth())) // Parallel reads end in bursts.
 }
 
+// predictServiceTime takes the time since the device's last progress. The limits of a sample would hide a slow disk
+// during its first reads, so they do not apply here. A pause then counts only until sampleCount reads have ended.
+func (estimator *estimator) predictServiceTime(sinceProgress time.Duration) time.Duration {
+	switch estimator.initialReadCount {
+	case 0:
+		return sinceProgress
+	case sampleCount:
+		return estimator.serviceTime
+	}
+	return estimator.initialBusyTime / time.Duration(estimator.initialReadCount)
+}
+
 // getDepth returns the number of requests that the device may hold. By Little's law, they then take about 1.5 times
 // idleLatency. So the depth grows for as long as it raises the throughput.
 func (estimator *estimator) getDepth() int {
-	if estimator.serviceTime == 0 {
-		return maxDepth
+	if estimator.serviceTime == 0 { // The backlog omits whatever has entered the device, which may be slow.
+		return minDepth
 	}
 	deviceTime := max(estimator.idleLatency*3/2, minDeviceTime)
 	return min(max(int(deviceTime/estimator.serviceTime)+1, minDepth), maxDepth)

@@ -189,7 +189,7 @@ func (queue *queue) takeRequest(now time.Duration, class Class) *Request {
 }
 
 // getBacklog returns the disk time of the clients' waiting requests.
-func (queue *queue) getBacklog() time.Duration {
+func (queue *queue) getBacklog(now time.Duration) time.Duration {
 	waitingCount := len(queue.classes[ClassStart].waiting) + len(queue.classes[ClassView].waiting)
-	return time.Duration(waitingCount) * queue.serviceTime
+	return time.Duration(waitingCount) * queue.predictServiceTime(now-queue.progressAt)
 }

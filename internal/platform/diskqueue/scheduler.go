@@ -56,7 +56,7 @@ func (scheduler *Scheduler) dispatchLocked(now time.Duration) (hasNewRequest boo
 			close(request.dispatched)
 		}
 	}
-	scheduler.backlog.Store(int64(queue.getBacklog()))
+	scheduler.backlog.Store(int64(queue.getBacklog(now)))
 	if expiresAt, exists := queue.getTimeout(); exists && !scheduler.isTimerArmed {
 		scheduler.isTimerArmed = true
 		time.AfterFunc(expiresAt-now, scheduler.handleTimeout)

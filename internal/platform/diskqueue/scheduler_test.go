@@ -156,6 +156,39 @@ func TestOnePauseDoesNotMakeFlashAHardDisk(t *testing.T) {
 	})
 }
 
+func TestSlowDiskReportsItsBacklogFromItsFirstRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency, readCount = 90 * time.Millisecond, 2 * sampleCount
+		disk := &fakeDisk{Scheduler: NewScheduler(), latency: latency, actuators: make(chan struct{}, 1)}
+		disk.startReads(ClassStart, make([]uint64, readCount-1)...)
+		time.Sleep(latency / 2)
+		disk.startReads(ClassStart, 0)
+		if backlog, expected := disk.GetBacklog(), (readCount-minDepth)*latency/2; backlog != expected {
+			t.Errorf("backlog=%v during the first read, expected %v", backlog, expected)
+		}
+		for endedCount := 1; endedCount < readCount-minDepth; endedCount++ {
+			time.Sleep(latency)
+			if backlog, expected := disk.GetBacklog(), time.Duration(readCount-minDepth-endedCount)*latency; backlog < expected*9/10 {
+				t.Errorf("backlog=%v after endedCount=%d, expected about %v", backlog, endedCount, expected)
+			}
+		}
+		disk.callers.Wait()
+	})
+}
+
+func TestPauseInTheFirstReadLeavesNoLastingBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newFakeDisk(time.Minute, 1)
+		disk.latency = 100 * time.Microsecond
+		disk.startReads(ClassStart, make([]uint64, 200)...)
+		time.Sleep(sampleCount * disk.latency)
+		if backlog := disk.GetBacklog(); backlog > 200*maxFirstSample/10 {
+			t.Errorf("backlog=%v after sampleCount fast reads", backlog)
+		}
+		disk.callers.Wait()
+	})
+}
+
 func TestBlockedRequestsLoseTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := newFakeDisk(hardDiskLatency, 1)

@@ -20,8 +20,22 @@ These are simulated: twelve nodes with disks of 100 ms, and the p90 of the admit
 
 **Cost.** While disks have a backlog, a resolver sends each holder up to 20 more messages a second, and as many of its reads wait 2 ms. A hung disk that has reported a backlog is hedged up to 2.2 s later if no idle disk can replace it.
 
-**Still open.** A disk's queue counts its first read as at most 20 ms, so that one stall cannot close it. A much slower disk that is overloaded before it has served about 30 reads reports too little.
-`TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce` starts that way, and misses its limit with most seeds.
-After a light load, 2 of 39 seeds still missed it, with 1,550 ms.
+## Disks that have served no read
 
-**Test.** `simulation.TestMeasuredHardDisksRefuseExcessKilobyteVideosAtOnce` requires 2,500 ms, and has the limit of 1,500 ms as an expected race.
+A sudden overload of such disks still had a p90 of 1,700 to 2,300 ms. It had three causes, and the table has the runs of 24 to 48 seeds after each change:
+
+| Change | p90 of a run, ms: lowest, median, highest |
+| --- | --- |
+| A first read counts as at most 20 ms, and outweighed the next 30. The first 16 reads now have equal weights | 1,395; 1,720; 2,212 |
+| Not kept: the reads in the device beyond its depth count too. They lose their slots after 200 ms | 1,433; 1,733; 2,187 |
+| Up to 256 reads entered an unmeasured device, where no backlog counted them. Now two do | 1,295; 1,513; 2,196 |
+| During those 16 reads, the backlog uses their time without any limit, or the age of the first | 956; 1,182; 1,760 |
+| A resolver judged the remote region that the video's hash selects, but its batch asked the one that its own index selects | 904; 1,228; 1,758. After a light load, the highest fell from 1,599 to 1,479 |
+| Not kept: the busiest local disk counts once a second one is busy. One slow disk would then cause refusals | 783; 1,058; 1,546, with a tenth fewer views |
+
+**Cost.** A pause of the process in a disk's first reads overstates its backlog until 16 have ended. Flash holds two reads instead of 256 until its first one ends.
+
+**Still open.** The views that arrive before any read has ended are all admitted, and single ones take 2 to 3 s. About one run in eight still has a p90 above 1,500 ms.
+
+**Tests.** `simulation.TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce` and `TestMeasuredHardDisksRefuseExcessKilobyteVideosAtOnce` require the p90 of 1,500 ms over ten runs,
+which have 1,020 to 1,320 ms. The first has the slowest view as its expected failure. The queue has `diskqueue.TestSlowDiskReportsItsBacklogFromItsFirstRead`.
