@@ -34,3 +34,23 @@ So if an earlier read had been late once, the second read skipped it and the thi
 `TestThirtyNodes` failed once on a busy machine with a storage ratio of 1.8657, against 1.86. The ratio left out the files of empty nodes, but not the pages that each volume's first checkpoints add.
 Those raise it from 1.859 to 1.861 within 5 s, and to 1.865 within a minute, so the test passed only if it measured first. That limit now counts segments alone, which take 1.857, and is 1.859. The limit on all files is unchanged.
 An independent review confirmed the race, and found the replacement less strict: the other files may grow by 2,000 KiB instead of 610, because they do grow by 1,450, and segments gain 0.001.
+
+## A second review
+
+It judged five tests looser than before. Each now has a change of the product that it must notice, and was run with that change.
+
+| Test | What it had lost | Now | The mutation that fails it |
+| --- | --- | --- | --- |
+| `TestStalledHolderCostsReadsLittle` | It accepted either order of its last three reads, and those often met no stall | They are `TestSlowHolderIsSkippedForItsPeriod`, with an exact order of five reads. It passed 100 of 100 seeds | A `latePeriod` of 5 or 20 s, or one late response instead of two. `health.TestLateResponsesMakeAPeerSlowButNotStalled` also has the 10 s |
+| `TestThirtyNodes` | 0.001 for segments, and 1,390 KiB for other files | Segments have 1.858 again. The test waits for every volume's first checkpoint, and then allows a node 38 KiB for checkpoints and 94 KiB for the rest | One more page on each volume |
+| `checkCardinality` | No bound on a node and its disks together | The earlier 300, plus the five series of a disk queue. The four counters whose series appear at their first event count as their usual 14, so no run differs | Three more series |
+| `TestBacklogOfAnyLengthLeavesMostRequestsInTime` | With 100,000 clients the run ended after 10 s, before its limit of 16 s | A run lasts 20 backlogs, a client that still waits counts, and the 30 ms are the test's own | No turn for the oldest client after 10 s, and a `LateQueueTime` of 60 ms. It passed both before |
+| The two tests of kilobyte videos on hard disks | Their limit was an expected race, which cannot fail | [The limit is required](bugs/reads/rotating-resolver-missed-disk-backlog.md#disks-that-have-served-no-read), over ten runs | The earlier disk queue |
+
+The explanation of late, fast, late above was wrong. It is the order with every seed, because a call that times out marks its holder as stalled, for 5 s and then for 16 s. Only a shorter delay tests `latePeriod`.
+
+Three limits did not return to their earlier values:
+
+- The 610 KiB of growth cannot hold. `STATE` and the map's files still grow after the empty cluster is measured, and the growth without any checkpoint was 376 to 796 KiB in six runs. The new limits need no such baseline.
+- A node and its disks have 303 series. Only the removal of exported metrics would restore 300.
+- No order has both a longest wait of 4 backlogs and a late share of 13%. One turn in four gives 3.99 and 24.9%, and one in eight 7.98 and 12.5%. The test fails at one in four, and at one in sixteen.

@@ -22,12 +22,17 @@ const (
 	manualPath       = "../../docs/monitoring.md"
 	maxSeriesPerNode = 300
 	maxSeriesPerDisk = 11
+	// maxFixedSeries bounds the node and its two disks together, without the series of variablePattern. It is 300, less
+	// the 14 that those usually have here, plus the 5 of a disk queue.
+	maxFixedSeries = 291
 )
 
 var (
 	// selectorPattern matches a metric's name, and its labels if it has any.
 	selectorPattern = regexp.MustCompile(`\b((?:coralreel|process)_[a-z_]+)(?:\{([^}]*)\})?`)
 	labelPattern    = regexp.MustCompile(`(\w+)(?:=|!=|=~)\\?"([^"\\]*)`)
+	// variablePattern matches the counters that get a series at the first event of its kind, so their number differs between runs.
+	variablePattern = regexp.MustCompile(`^coralreel_(http_failed_requests|operation_failures|rpc_peer_health_changes|tombstone_lookups)_total\{`)
 	wholeIDPattern  = regexp.MustCompile(`[\w-]{104}`)
 )
 
@@ -159,16 +164,23 @@ func checkCardinality(t *testing.T, exposition string) {
 	constantPattern := regexp.MustCompile(`^([a-z_]{1,24}|[2-5]xx)$`)
 	directoryPattern := regexp.MustCompile(`directory="[^"]*"`)
 	seriesCounts := map[string]int{} // By disk, with "" for the node's other series.
+	fixedCount := 0
 	for line := range strings.Lines(exposition) {
 		if strings.HasPrefix(line, "#") {
 			continue
 		}
 		seriesCounts[directoryPattern.FindString(line)]++
+		if !variablePattern.MatchString(line) {
+			fixedCount++
+		}
 		for _, label := range labelPattern.FindAllStringSubmatch(line, -1) {
 			if strings.HasPrefix(line, "coralreel_") && label[1] != "le" && label[1] != "directory" && !constantPattern.MatchString(label[2]) {
 				t.Errorf("label %s may be unbounded: %s", label[1], line)
 			}
 		}
+	}
+	if fixedCount > maxFixedSeries {
+		t.Errorf("the node and its disks have fixedCount=%d series, expected at most %d", fixedCount, maxFixedSeries)
 	}
 	for directory, seriesCount := range seriesCounts {
 		maxCount := maxSeriesPerDisk

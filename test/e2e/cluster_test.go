@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -170,10 +169,15 @@ func (c cluster) getNode(name string) devcluster.NodeState {
 // waitUntil repeats check until it succeeds.
 func (c cluster) waitUntil(check func() error) {
 	c.Helper()
-	deadline := time.Now().Add(waitTimeout)
+	c.waitWithTimeout(waitTimeout, check)
+}
+
+func (c cluster) waitWithTimeout(timeout time.Duration, check func() error) {
+	c.Helper()
+	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			c.Fatalf("timeout after %v: %v", waitTimeout, err)
+			c.Fatalf("timeout after %v: %v", timeout, err)
 		}
 		time.Sleep(pollInterval)
 	}
@@ -196,15 +200,21 @@ func (c cluster) expect(isMet bool, format string, arguments ...any) {
 }
 
 // getAllocatedBytes sums the blocks of every node's directories.
-func (c cluster) getAllocatedBytes() int64 { return c.getAllocatedBytesWithSuffix("") }
+func (c cluster) getAllocatedBytes() (allocatedBytes int64) {
+	for _, fileBytes := range c.getAllocatedBytesByPath() {
+		allocatedBytes += fileBytes
+	}
+	return allocatedBytes
+}
 
-func (c cluster) getAllocatedBytesWithSuffix(suffix string) (allocatedBytes int64) {
+func (c cluster) getAllocatedBytesByPath() map[string]int64 {
+	allocatedBytes := map[string]int64{}
 	for _, node := range c.getState().Nodes {
 		for _, directory := range []string{node.FastDirectory, node.CapacityDirectory} {
 			// A file that is reclaimed during the walk counts as empty.
 			_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-				if info, err := os.Stat(path); err == nil && strings.HasSuffix(path, suffix) {
-					allocatedBytes += 512 * info.Sys().(*syscall.Stat_t).Blocks
+				if info, err := os.Stat(path); err == nil {
+					allocatedBytes[path] = 512 * info.Sys().(*syscall.Stat_t).Blocks
 				}
 				return nil
 			})

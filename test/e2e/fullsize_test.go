@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -25,30 +26,70 @@ func TestThirtyNodes(t *testing.T) {
 	c.runStep("region plus two machines wiped", func(c cluster) { checkRegionLosses(c, append(c.uploadBothTiers(), realSizeVideos...)) })
 }
 
-// checkColdStorageRatio needs an empty cluster, because one of its limits counts the indexes and every other file. The
-// other counts only segments: the rest takes a few pages per volume, which is nothing in a library. It returns the videos.
+// storageUsage divides the allocated bytes of all volumes by the kind of file.
+type storageUsage struct {
+	segmentBytes, checkpointBytes, otherBytes int64
+	// pendingCount is the number of segments whose volume has no checkpoint yet.
+	pendingCount int
+}
+
+// measureStorageUsage omits the directories, which take a page on ext4 and none on tmpfs.
+func measureStorageUsage(c cluster) (usage storageUsage) {
+	allocatedBytes := c.getAllocatedBytesByPath()
+	for path, fileBytes := range allocatedBytes {
+		info, err := os.Stat(path)
+		switch directory, name := filepath.Split(path); {
+		case err == nil && info.IsDir():
+		case filepath.Ext(name) == ".segment":
+			if _, exists := allocatedBytes[directory+"CHECKPOINT"]; !exists && fileBytes > 0 {
+				usage.pendingCount++
+			}
+			usage.segmentBytes += fileBytes
+		case name == "CHECKPOINT" || filepath.Base(directory) == "index":
+			usage.checkpointBytes += fileBytes
+		case name == "STATE" || filepath.Base(directory) == "map": // They grow to 3 pages at times that differ between runs.
+			usage.otherBytes += max(fileBytes, 12<<10)
+		default:
+			usage.otherBytes += fileBytes
+		}
+	}
+	return usage
+}
+
+// checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file. Those take a few pages
+// per volume, which is nothing in a library, so they also have their own limits after the first checkpoints. It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
-	const videoCount, sizeBytes, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.859, 80 << 10
+	const videoCount, sizeBytes, minRatio, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.8, 1.858, 80 << 10
 	// This limit includes the empty cluster. 24 of the 27 holders also keep a start shard, which is one of the 15 parts of a chunk.
 	const maxTotalRatio = 1.83 + 24.0/15*chunkBytes/sizeBytes
+	// A node's checkpoints take 36 KiB, and its other files 92 KiB. One more page on each node exceeds either limit.
+	const maxCheckpointBytes, maxOtherBytes = 38 << 10, 94 << 10
+	// A volume that is never idle writes its checkpoint after up to 4 minutes.
+	const checkpointTimeout = 5 * time.Minute
 	c.waitForRepair()
-	emptyBytes := c.getAllocatedBytes()
-	nodeBytes := emptyBytes / int64(len(c.getNodes()))
+	nodeCount := int64(len(c.getNodes()))
+	nodeBytes := c.getAllocatedBytes() / nodeCount
 	c.expect(nodeBytes <= maxEmptyNodeBytes, "an empty node has nodeBytes=%d, expected at most %d", nodeBytes, maxEmptyNodeBytes)
 	videos := c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
-	const minRatio, maxOtherGrowthBytes = 1.8, 2000 << 10
-	var ratio, totalRatio float64
+	var totalRatio float64
 	c.waitUntil(func() error {
-		segmentBytes, totalBytes := c.getAllocatedBytesWithSuffix(".segment"), c.getAllocatedBytes()
-		ratio, totalRatio = float64(segmentBytes)/(videoCount*sizeBytes), float64(totalBytes)/(videoCount*sizeBytes)
-		if otherGrowthBytes := totalBytes - segmentBytes - emptyBytes; ratio < minRatio || otherGrowthBytes > maxOtherGrowthBytes {
-			return checkCondition(false, "ratio=%.4f otherGrowthBytes=%d, expected at least %.1f and at most %d", ratio, otherGrowthBytes, minRatio, maxOtherGrowthBytes)
-		}
-		return checkCondition(ratio <= maxRatio && totalRatio <= maxTotalRatio,
-			"allocated bytes per uploaded byte: ratio=%.4f totalRatio=%.4f, expected at most %.4f and %.4f", ratio, totalRatio, maxRatio, maxTotalRatio)
+		totalRatio = float64(c.getAllocatedBytes()) / (videoCount * sizeBytes)
+		return checkCondition(totalRatio <= maxTotalRatio, "totalRatio=%.4f, expected at most %.4f", totalRatio, maxTotalRatio)
 	})
-	c.Logf("allocated bytes per uploaded byte: ratio=%.4f totalRatio=%.4f; per empty node: %d", ratio, totalRatio, nodeBytes)
+	var description string
+	c.waitWithTimeout(checkpointTimeout, func() error {
+		usage := measureStorageUsage(c)
+		if usage.pendingCount > 0 {
+			return fmt.Errorf("pendingCount=%d segments lack a checkpoint", usage.pendingCount)
+		}
+		ratio := float64(usage.segmentBytes) / (videoCount * sizeBytes)
+		checkpointBytes, otherBytes := usage.checkpointBytes/nodeCount, usage.otherBytes/nodeCount
+		description = fmt.Sprintf("ratio=%.4f, and per node checkpointBytes=%d otherBytes=%d", ratio, checkpointBytes, otherBytes)
+		return checkCondition(ratio >= minRatio && ratio <= maxRatio && checkpointBytes <= maxCheckpointBytes && otherBytes <= maxOtherBytes,
+			"%s, expected a ratio from %.1f to %.3f, and at most %d and %d", description, minRatio, maxRatio, maxCheckpointBytes, maxOtherBytes)
+	})
+	c.Logf("allocated bytes: totalRatio=%.4f %s; per empty node: %d", totalRatio, description, nodeBytes)
 	return videos
 }
 

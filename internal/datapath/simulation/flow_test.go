@@ -96,21 +96,25 @@ func TestAbandonedReadStopsItsTransfers(t *testing.T) {
 	})
 }
 
+// prepareLatencyEstimates returns a hot video and 24 cold ones, of which gateway has read the first 16.
+func (cluster *cluster) prepareLatencyEstimates(gateway *node) (hot *video, colds []*video) {
+	hot, err := cluster.uploadVideo(gateway, 1, videoid.ChunkBytes)
+	cluster.requireSuccess(err)
+	for index := range 24 {
+		colds = append(colds, cluster.createColdVideoOfSize([]int{2000, 3 * videoid.ChunkBytes}[index%2]))
+	}
+	for _, cold := range colds[:16] {
+		cluster.requireSuccess(errors.Join(cluster.readVideo(gateway, cold), cluster.readVideo(gateway, hot)))
+	}
+	return hot, colds
+}
+
 func TestStalledHolderCostsReadsLittle(t *testing.T) {
 	t.Parallel()
 	for _, slot := range []int{0, 3, 5, 10} {
 		simulateWideStripe(t, func(cluster *cluster) {
-			gateway := cluster.getSpareNode(0)
-			hot, err := cluster.uploadVideo(gateway, 1, videoid.ChunkBytes)
-			cluster.requireSuccess(err)
-			var colds []*video
-			for index := range 24 {
-				colds = append(colds, cluster.createColdVideoOfSize([]int{2000, 3 * videoid.ChunkBytes}[index%2]))
-			}
-			for _, cold := range colds[:16] { // The latency estimates need samples.
-				cluster.requireSuccess(errors.Join(cluster.readVideo(gateway, cold), cluster.readVideo(gateway, hot)))
-			}
-			stalled := cluster.getHolder(slot)
+			gateway, stalled := cluster.getSpareNode(0), cluster.getHolder(slot)
+			hot, colds := cluster.prepareLatencyEstimates(gateway)
 			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
 			if slot == 0 {
 				cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
@@ -120,21 +124,44 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 			for _, cold := range colds[16:] {
 				requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
 			}
-			// After two late reads the resolver no longer counts on the holder, for 10 s. One of them may be among the reads
-			// above, and it then skips the holder in the second of these, and tries it again in the third.
-			var latencies []time.Duration
-			for range 3 {
+		})
+	}
+}
+
+// The reads are 8 s apart, and no other read meets the delay, so their outcomes are the same with every seed.
+func TestSlowHolderIsSkippedForItsPeriod(t *testing.T) {
+	t.Parallel()
+	const maxTimelyLatency, maxLateLatency = 130 * time.Millisecond, 300 * time.Millisecond
+	for _, testCase := range []struct {
+		delay         time.Duration
+		isRemote      bool
+		expectedWaits []bool
+	}{
+		// Two late responses count for 10 s, and so does the next one.
+		{time.Second, true, []bool{true, true, false, true, false}},
+		// A call that times out counts for 5 s, and the next one for the 16 s since the first.
+		{time.Minute, true, []bool{true, false, true, false, false}},
+		{time.Minute, false, []bool{true, false, true, false, false}},
+	} {
+		simulateWideStripe(t, func(cluster *cluster) {
+			gateway, slow := cluster.getSpareNode(0), cluster.getHolder(3)
+			_, colds := cluster.prepareLatencyEstimates(gateway)
+			if testCase.isRemote {
 				time.Sleep(2 * rebuild.RetentionPeriod)
+				requests := cluster.recordSteps(
+					func(current step) bool { return isRequest(current, wire.ReadShards, cluster.getHolders(5, 10)...) },
+					func() { requireReadWithin(cluster, gateway, colds[1], maxTimelyLatency) })
+				slow = requests[0].node // It is in the region that the rebuild uses.
+			}
+			cluster.delaySteps(testCase.delay, func(current step) bool { return isRequest(current, wire.ReadShards, slow) })
+			for index, expectsWait := range testCase.expectedWaits {
+				time.Sleep(8 * time.Second)
 				startedAt := time.Now()
-				requireReadWithin(cluster, gateway, colds[1], 300*time.Millisecond)
-				latencies = append(latencies, time.Since(startedAt))
-			}
-			skippingIndex := 2
-			if latencies[0] > 130*time.Millisecond && latencies[1] <= 130*time.Millisecond {
-				skippingIndex = 1
-			}
-			if latencies[skippingIndex] > 130*time.Millisecond {
-				cluster.t.Errorf("latencies=%v, expected at most 130ms after two late reads", latencies)
+				requireReadWithin(cluster, gateway, colds[1], maxLateLatency)
+				// The hedge of a local holder can be as fast as a timely read.
+				if isLate := time.Since(startedAt) > maxTimelyLatency; isLate != expectsWait && (isLate || testCase.isRemote) {
+					t.Errorf("testCase=%+v index=%d: latency=%v, expected late=%t", testCase, index, time.Since(startedAt), expectsWait)
+				}
 			}
 		})
 	}

@@ -20,8 +20,11 @@ func TestLateResponsesMakeAPeerSlowButNotStalled(t *testing.T) {
 		if !record.IsSlow() || record.IsStalled() {
 			t.Errorf("isSlow=%t isStalled=%t after two late responses", record.IsSlow(), record.IsStalled())
 		}
-		if time.Sleep(latePeriod); record.IsSlow() {
-			t.Error("the peer is slow after latePeriod")
+		if time.Sleep(10*time.Second - time.Millisecond); !record.IsSlow() {
+			t.Error("the peer is not slow 9.999s after its last late response")
+		}
+		if time.Sleep(time.Millisecond); record.IsSlow() {
+			t.Error("the peer is slow 10s after its last late response")
 		}
 	})
 }
