@@ -149,7 +149,7 @@ moves, and reads and uploads continue. The command refuses while a quorum exists
 		Args:    cobra.NoArgs,
 	}
 	apply := flags.addApplyFlags(command)
-	acceptsMinority := command.Flags().Bool("accept-minority", false, "recover although half of the nodes do not answer, because they are stopped or lost")
+	acceptsMinority := command.Flags().Bool("accept-minority", false, "recover although many nodes do not answer, because they are stopped or lost")
 	command.RunE = func(*cobra.Command, []string) error {
 		return apply.run(nil, func(ctx context.Context, client *membership.Client, epoch *clustermap.Epoch) (stagedPlan, error) {
 			plan, err := client.SubmitRecovery(ctx, membership.RecoveryRequest{Apply: epoch != nil, Epoch: epoch, AcceptsMinority: *acceptsMinority})

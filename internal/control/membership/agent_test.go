@@ -120,7 +120,31 @@ func TestRecoveryNeedsAMajorityOrTheFaultBudget(t *testing.T) {
 		current := membershiptest.CreateMap(t, testCase.nodesPerRegion)
 		epochs := slices.Repeat([]clustermap.Epoch{current.Epoch}, len(current.Nodes))
 		clear(epochs[:testCase.missingCount])
-		if _, err := planRecoveryFromEpochs(current, epochs, "founder", testCase.acceptsMinority); (err == nil) != testCase.isAllowed {
+		if _, err := planRecoveryFromEpochs(current, epochs, "founder", false, testCase.acceptsMinority); (err == nil) != testCase.isAllowed {
+			t.Errorf("%+v: err=%v", testCase, err)
+		}
+	}
+}
+
+// The 10 nodes of east are a majority, because each other region has 4.
+func TestRecoveryRefusesWhileAnUnreachableQuorumCanAcknowledgeUploads(t *testing.T) {
+	for _, testCase := range []struct {
+		missingCounts                             [clustermap.RegionCount]int
+		mayMissQuorum, acceptsMinority, isAllowed bool
+	}{
+		{[...]int{0, 4, 4}, true, false, false}, {[...]int{0, 4, 4}, true, true, true},
+		{[...]int{0, 4, 4}, false, false, true}, {[...]int{0, 2, 4}, true, false, true},
+	} {
+		current := membershiptest.CreateMap(t, 10).Clone()
+		epochs := slices.Repeat([]clustermap.Epoch{current.Epoch}, len(current.Nodes))
+		for index := range current.Nodes {
+			if node := &current.Nodes[index]; index%10 < testCase.missingCounts[node.Region] {
+				epochs[index] = 0
+			} else if node.Region > 0 && index%10 >= 4 {
+				node.State, epochs[index] = clustermap.StateRemoved, 0
+			}
+		}
+		if _, err := planRecoveryFromEpochs(current, epochs, "founder", testCase.mayMissQuorum, testCase.acceptsMinority); (err == nil) != testCase.isAllowed {
 			t.Errorf("%+v: err=%v", testCase, err)
 		}
 	}

@@ -51,6 +51,8 @@ type RecoveryPlan struct {
 	UnreachableNodes   []string `json:"unreachable_nodes"`
 	// highestGeneration is the highest that a reachable process has or has reserved.
 	highestGeneration uint64
+	// mayMissQuorum means that the unreachable controllers are a majority.
+	mayMissQuorum bool
 }
 
 func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest) (RecoveryPlan, error) {
@@ -104,7 +106,7 @@ func (a *Agent) reserveGeneration(
 		}
 		return protocol.Call[protocol.MapState](ctx, caller, name, protocol.MethodReserveGeneration, queryTimeout, reservation)
 	})
-	if _, err := planRecoveryFromEpochs(base, listNodeEpochs(base, states), plan.Founder, acceptsMinority); err != nil {
+	if _, err := planRecoveryFromEpochs(base, listNodeEpochs(base, states), plan.Founder, plan.mayMissQuorum, acceptsMinority); err != nil {
 		name := slices.Min(slices.Collect(maps.Keys(failures)))
 		return 0, fmt.Errorf("too few nodes have reserved generation=%d, so repeat the command: failedNodeCount=%d node=%s: %w",
 			reservation.Generation, len(failures), name, failures[name])
@@ -145,7 +147,7 @@ func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller, acceptsMino
 			}
 		}
 		if a.GetMap() == current {
-			plan, err := planRecoveryFromEpochs(current, epochs, founder.Name, acceptsMinority)
+			plan, err := planRecoveryFromEpochs(current, epochs, founder.Name, 2*status.ReachableCount < len(status.Controllers), acceptsMinority)
 			for _, state := range states {
 				plan.highestGeneration = max(plan.highestGeneration, state.GetHighestGeneration())
 			}
@@ -199,9 +201,11 @@ func listNodeEpochs(current *clustermap.Map, states map[string]protocol.MapState
 }
 
 // planRecoveryFromEpochs refuses a recovery that too few nodes answered: the others may hold a newer map, or may
-// be recovering on the other side of a partition. Any two majorities of the serving nodes share one.
-func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, founder string, acceptsMinority bool) (RecoveryPlan, error) {
-	plan := RecoveryPlan{Epoch: current.Epoch, Founder: founder, UnreachableNodes: []string{}}
+// be recovering on the other side of a partition. Any two majorities of the serving nodes share one. Even a minority
+// can change the map if it has a quorum of the controllers, and acknowledge uploads under that map if it exceeds the fault budget.
+func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, founder string, mayMissQuorum, acceptsMinority bool,
+) (RecoveryPlan, error) {
+	plan := RecoveryPlan{Epoch: current.Epoch, Founder: founder, UnreachableNodes: []string{}, mayMissQuorum: mayMissQuorum}
 	var missing []durability.Holder
 	servingCount := 0
 	for index, node := range current.Nodes {
@@ -216,10 +220,14 @@ func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, 
 		}
 	}
 	counts := fmt.Sprintf("reachableNodeCount=%d against unreachableNodeCount=%d", servingCount-len(missing), len(missing))
+	hasMajority, isWithinBudget := 2*len(missing) < servingCount, durability.IsWithinFaultBudget(missing)
 	switch {
-	case 2*len(missing) < servingCount:
+	case hasMajority && !isWithinBudget && mayMissQuorum && !acceptsMinority:
+		return RecoveryPlan{}, fmt.Errorf("%s: if these and the unreachable controllers are cut off, they have a quorum, and a recovery "+
+			"would discard their changes; heal the network first, or pass --accept-minority if they are stopped or lost", counts)
+	case hasMajority:
 		return plan, nil
-	case !durability.IsWithinFaultBudget(missing):
+	case !isWithinBudget:
 		return RecoveryPlan{}, fmt.Errorf("%s: the unreachable nodes may hold a newer map; start them or heal the network first", counts)
 	case !acceptsMinority:
 		return RecoveryPlan{}, fmt.Errorf("%s: if the others are cut off, they can recover too; heal the network first, "+
