@@ -32,6 +32,9 @@ Now a verification gets the grace period of any handshake, a controller stops on
 
 **Third wrong guess.** Only callers were verified. [An idle connection still led to the former process](bugs/membership/idle-connection-led-to-former-process.md), so that now expires its inbound connections.
 
+**Fourth wrong guess.** The second until a former process meets its first refusal was taken for harmless, because repair would copy its writes. [It lost acknowledged videos](bugs/membership/former-process-acknowledged-other-cells.md),
+so a node now pings its cell before it acknowledges for another cell. [It also served deleted videos](bugs/deletion/refused-process-served-deleted.md) while it waited for its fence.
+
 ## Costs and limits
 
 - The first call between two runs that have no connection in the other direction waits three more round trips. That was not measured on a large cluster.
@@ -39,3 +42,5 @@ Now a verification gets the grace period of any handshake, a controller stops on
 - A server whose map predates a move accepts the former process until it has the new map.
 - A former node that reaches nobody serves what an isolated node serves.
 - A former node that finds itself at its address never sees its replacement. If it regains the address, [its peers tell it](bugs/membership/former-process-regained-address.md).
+- The pings ask three peers, and two admissions suffice. Former processes on three machines of one region and cell, which return together, can therefore admit each other.
+- A caller in the node's own cell needs no ping, because the replacement calls it. One that was itself cut off for that whole time can reach the former process until that call arrives.

@@ -66,15 +66,16 @@ func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *
 	return admissionUnknown
 }
 
-// samplePeers returns the controllers, and nodes of this node's cell, because a replacement calls those. It prefers responsive nodes.
+// samplePeers returns the controllers, and nodes of this node's cell, because a replacement calls those. It prefers responsive nodes,
+// and omits those of this machine, which are replaced together.
 func (a *Agent) samplePeers(current *clustermap.Map, caller rpc.Caller) []string {
-	peers := orderControllers(current, a.index)
+	peers, self := orderControllers(current, a.index), &current.Nodes[a.index]
 	countsByRegion := map[int]int{}
 	for _, isResponsive := range []bool{true, false} {
 		for offset := 1; offset < len(current.Nodes); offset++ {
 			node := &current.Nodes[(int(a.index)+offset)%len(current.Nodes)]
-			if node.Cell == current.Nodes[a.index].Cell && node.State != clustermap.StateRemoved && countsByRegion[node.Region] < sampledNodesPerRegion &&
-				(caller.GetHealth(node.Name) == health.Responsive) == isResponsive {
+			if node.Cell == self.Cell && node.Machine != self.Machine && node.State != clustermap.StateRemoved &&
+				countsByRegion[node.Region] < sampledNodesPerRegion && (caller.GetHealth(node.Name) == health.Responsive) == isResponsive {
 				countsByRegion[node.Region]++
 				peers = append(peers, node.Name)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
@@ -22,10 +23,11 @@ type fenceStep struct {
 	isOwn    bool  // result of CheckOwnAddress
 	dialErr  error // error of CheckOwnAddress
 	// The peers whose names match these prefixes answer, and refusing takes precedence. "*" matches every node. The others are down.
-	refusing, admitting string
-	hasOldMap           bool   // of the admitting peers
-	superseding         string // matches peers that have found a replacement, unless they match admitting
-	expectsFence        bool   // at the end of duration; otherwise no fence may begin during it
+	refusing, admitting  string
+	hasOldMap            bool   // of the admitting peers
+	superseding          string // matches peers that have found a replacement, unless they match admitting
+	isAdmissionPreferred bool   // admitting takes precedence over refusing
+	expectsFence         bool   // at the end of duration; otherwise no fence may begin during it
 }
 
 type fakeFenceTransport struct {
@@ -49,8 +51,9 @@ func TestFenceFollowsThePeersAnswers(t *testing.T) {
 	const shortPeriod, longPeriod = 5 * time.Second, 2 * maxTimeoutPeriod
 	unreachable := fenceStep{duration: shortPeriod, dialErr: io.EOF, refusing: "*", expectsFence: true}
 	for name, testCase := range map[string]struct {
-		isUpgrading bool
-		steps       []fenceStep
+		isUpgrading   bool
+		sharesMachine bool // with east-1
+		steps         []fenceStep
 	}{
 		"NAT without controllers":    {steps: []fenceStep{unreachable, {duration: shortPeriod, dialErr: io.EOF, admitting: "*"}}},
 		"NAT during an upgrade":      {isUpgrading: true, steps: []fenceStep{unreachable, {duration: shortPeriod, dialErr: io.EOF, admitting: "*"}}},
@@ -73,6 +76,9 @@ func TestFenceFollowsThePeersAnswers(t *testing.T) {
 		"former processes of one machine": {steps: []fenceStep{
 			{duration: longPeriod, isOwn: true, superseding: "*", admitting: "east-1", expectsFence: true},
 		}},
+		"former nodes of one machine without a replacement": {sharesMachine: true, steps: []fenceStep{
+			{duration: longPeriod, isOwn: true, refusing: "*", admitting: "east-1", isAdmissionPreferred: true, expectsFence: true},
+		}},
 		"outdated DNS in one region": {steps: []fenceStep{{duration: longPeriod, isOwn: true, superseding: "west", admitting: "east"}}},
 		"one admitting peer":         {steps: []fenceStep{{duration: longPeriod, isOwn: true, refusing: "west", admitting: "east-1"}}},
 		"refusals of a minority":     {steps: []fenceStep{{duration: longPeriod, isOwn: true, refusing: "west"}}},
@@ -82,6 +88,9 @@ func TestFenceFollowsThePeersAnswers(t *testing.T) {
 			bootstrap := membershiptest.CreateMap(t, 5)
 			if bootstrap.FormatVersion = clustermap.FormatVersion3; testCase.isUpgrading {
 				bootstrap.FormatVersion = clustermap.FormatVersion2
+			}
+			if testCase.sharesMachine {
+				bootstrap = shareFirstMachine(t, bootstrap)
 			}
 			agent := openAgent(t, bootstrap)
 			synctest.Test(t, func(t *testing.T) { runFenceSteps(t, agent, testCase.steps) })
@@ -96,7 +105,7 @@ func runFenceSteps(t *testing.T, agent *Agent, steps []fenceStep) {
 	transport.functionCaller = func(request rpc.Request) rpc.Response {
 		switch step := transport.step.Load(); {
 		case request.Method == protocol.MethodGetEpoch:
-		case matchPeer(step.refusing, request.Peer):
+		case matchPeer(step.refusing, request.Peer) && (!step.isAdmissionPreferred || !matchPeer(step.admitting, request.Peer)):
 			agent.HandleRefusal(request.Peer)
 			return rpc.Response{Err: rpc.ErrRefused}
 		case matchPeer(step.admitting, request.Peer) && step.hasOldMap:
@@ -142,4 +151,18 @@ func runFenceSteps(t *testing.T, agent *Agent, steps []fenceStep) {
 			t.Fatalf("step=%d: err=%v expectsFence=%t", index, err, step.expectsFence)
 		}
 	}
+}
+
+// shareFirstMachine returns a map like original, in which east-0 and east-1 are on one machine.
+func shareFirstMachine(t *testing.T, original *clustermap.Map) *clustermap.Map {
+	spec := placement.ClusterSpec{ClusterID: original.ClusterID, Width: original.UploadWidth, Regions: original.Regions, Controllers: original.Controllers}
+	for _, node := range original.Nodes {
+		spec.Nodes = append(spec.Nodes, placement.NodeSpec{Name: node.Name, Region: original.Regions[node.Region], Machine: node.Name, Endpoint: node.Endpoint})
+	}
+	spec.Nodes[1].Machine = spec.Nodes[0].Machine
+	created, err := placement.CreateMap(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return created
 }

@@ -2,12 +2,14 @@ package deletion
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -68,6 +70,7 @@ type confirmer struct {
 	resumedAt      time.Time                          // When this process last resumed from a pause.
 	silentAt       map[clustermap.NodeIndex]time.Time // When each sender in this region last missed a pull.
 	isGapPending   bool                               // A log was too short, and no source has confirmed since.
+	wasRefused     bool                               // A source has refused this process in the current confirmation.
 }
 
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
@@ -107,6 +110,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		return !isTooShort(report) && (!report.isBehind || hasCaughtUp || hasTwoRegions)
 	}
 
+	state.wasRefused = false
 	reports := state.pullDeletions(ctx, view, state.selectNextSender(view), confirmedAt)
 	if !slices.ContainsFunc(reports, confirms) {
 		substitutes := state.listSubstitutes(view)
@@ -130,6 +134,10 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
 	} else {
+		// A former process is not isolated, because its peers answer pings. But they announce deletions to its replacement.
+		if state.wasRefused {
+			state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordBacklog(time.Now()) })
+		}
 		state.monitorTrigger.Fire() // This node may be isolated.
 	}
 	switch {
@@ -195,6 +203,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.PullDeletions, requests, peer.Options{Timeout: announceTimeout}) {
 		if reply.Err != nil {
+			state.wasRefused = state.wasRefused || errors.Is(reply.Err, rpc.ErrRefused)
 			continue
 		}
 		pulled := reply.Response

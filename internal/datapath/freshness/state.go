@@ -5,8 +5,8 @@
 //
 //   - A gap is a deletion log that is too short, a suspend or a gap marker. It starts a new generation, which makes
 //     all data of earlier generations stale. A group's records are stale until a later tombstone round.
-//   - A node is behind from a pause, an isolation or a gap in its log, until it has its backlog and its history.
-//     Whatever it sends meanwhile is stale.
+//   - A node is behind from a pause, an isolation, a refusal by its sources or a gap in its log, until it has its
+//     backlog and its history. Whatever it sends meanwhile is stale.
 //   - A node is late once it has been behind and connected for LateDelay. Every read then needs a recent lookup.
 //
 // State is the state machine, which does no I/O and reads no clock. Tracker shares one State among goroutines.

@@ -55,6 +55,7 @@ func newNetwork() network { return network{bodies: &buffer.Pool{}, changed: make
 // it has received a request, or before it receives a response.
 type step struct {
 	process    *process
+	caller     *process           // Nil unless the step is a request.
 	write      *memorystore.Write // Nil for a message.
 	method     uint8
 	isResponse bool
@@ -308,7 +309,7 @@ func (process *process) exchange(server *process, started *call, request rpc.Req
 		return rpc.Response{}, false
 	}
 	cluster.withLock(func() { started.handlerStartedAt = time.Now() })
-	if err := cluster.intercept(step{process: server, method: request.Method, requestBytes: vector.GetSizeBytes()}); err != nil {
+	if err := cluster.intercept(step{process: server, caller: process, method: request.Method, requestBytes: vector.GetSizeBytes()}); err != nil {
 		return rpc.Response{Err: err}, true
 	}
 	if !cluster.waitUntilRunning(server) {

@@ -65,6 +65,21 @@ func listDeletionGuards() []guard {
 			"TestFormerProcessThatRegainsItsAddressCatchesUpBeforeItCounts",
 		},
 		{
+			"a former process acknowledges nothing for another cell", "internal/transport/peer/verification.go",
+			"if !isQuorumMethod(request.Method) {", "if true {",
+			"TestFormerProcessAcknowledgesNoWriteOfAnotherCell",
+		},
+		{
+			"a former process is not verified by its own machine", "internal/transport/peer/verification.go",
+			"case view.Nodes[node].Machine == view.Nodes[view.Self].Machine:", "",
+			"TestFormerProcessAcknowledgesNoWriteOfAnotherCell",
+		},
+		{
+			"a former process is behind once its pulls are refused", "internal/datapath/deletion/confirm.go",
+			"if state.wasRefused {", "if false {",
+			"TestRefusedProcessServesNoDeletedVideo",
+		},
+		{
 			"lookup: only synced candidates count", quorumPath,
 			"summary.IsSynced && answer.IsSynced", "true",
 			"TestLookupCountsOnlySyncedCandidates",
