@@ -70,7 +70,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	if a.countUploads != nil {
 		heartbeat.UploadCount = a.countUploads()
 	}
-	if a.getDiskID != nil && current.Nodes[a.index].IsUnregistered {
+	if a.getDiskID != nil { // The controllers may await the ID under a newer map than current.
 		heartbeat.DiskID = a.getDiskID()
 	}
 	isAccepted := false

@@ -202,7 +202,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			return Plan{}, err
 		}
 	}
-	requireRegistration(current, next)
+	requireRegistration(current, next, change.IsSilent)
 	plan.recordDifferences(current)
 	return plan, next.Validate()
 }

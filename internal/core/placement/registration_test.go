@@ -81,19 +81,42 @@ func TestGrowthBeforeFinalizationNeedsNoNewFormat(t *testing.T) {
 	applyAndDecode(t, grown, placement.Change{MarkDown: []string{grown.Nodes[len(first.Nodes)].Name}})
 }
 
-// Without the mark, empty disks count as replaced, and their new group needs an answer from every candidate.
-func TestNodesThatGetGroupsInALaterChangeAreRegistered(t *testing.T) {
-	first := placementtest.CreateMap(t, 3, 3)
+// growInTwoSteps adds nodes, and then groups. It returns a node of the addition that has a new group and awaits no registration.
+func growInTwoSteps(t *testing.T, first *clustermap.Map, isAddedSilent bool) (violation error) {
 	addition := describeGrowth(first, 6)
 	addition.Grow = false
-	grown := applyAndDecode(t, applyAndDecode(t, first, addition), placement.Change{Grow: true})
-	var violation error
+	added, isSilent := applyAndDecode(t, first, addition), map[clustermap.NodeIndex]bool{}
+	for index := range added.Nodes {
+		isSilent[clustermap.NodeIndex(index)] = isAddedSilent || index < len(first.Nodes)
+	}
+	grown := applyAndDecode(t, added, placement.Change{Grow: true, IsSilent: isSilent})
+	if len(grown.Groups) == len(first.Groups) {
+		t.Fatal("the growth adds no group")
+	}
+	for index, node := range grown.Nodes {
+		if node.IsUnregistered && (index < len(first.Nodes) || !isAddedSilent) {
+			t.Errorf("node=%s has run, and awaits a registration", node.Name)
+		}
+	}
 	for _, group := range grown.Groups[len(first.Groups):] {
 		for _, slot := range group.Slots {
-			if node := grown.Nodes[slot.Node]; int(slot.Node) >= len(first.Nodes) && !node.IsUnregistered {
+			if node := grown.Nodes[slot.Node]; isAddedSilent && int(slot.Node) >= len(first.Nodes) && !node.IsUnregistered {
 				violation = fmt.Errorf("node=%s has never started, has a new group, and awaits no registration", node.Name)
 			}
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	return violation
+}
+
+// Without the mark, empty disks count as replaced, and their new group needs an answer from every candidate.
+func TestNodesThatGetGroupsInALaterChangeAreRegistered(t *testing.T) {
+	for _, isAddedSilent := range []bool{true, false} {
+		testsupport.RequireSuccess(t, growInTwoSteps(t, placementtest.CreateMap(t, 3, 3), isAddedSilent))
+	}
+}
+
+func TestNodesThatGetGroupsBeforeFinalizationAreRegistered(t *testing.T) {
+	first := placementtest.CreateMap(t, 3, 3).Clone()
+	first.FormatVersion = clustermap.FormatVersion2
+	knownbug.ExpectFailure(t, growInTwoSteps(t, first, true))
 }

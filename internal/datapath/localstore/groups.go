@@ -51,6 +51,8 @@ type storedGroups struct {
 	WasIntactWhenCopied bool `json:"was_intact_when_copied,omitempty"`
 	// UnregisteredDiskID is set while the other fields describe a new node, which only its registration can confirm.
 	UnregisteredDiskID uint64 `json:"unregistered_disk_id,omitempty"`
+	// ReplacedDiskID is set instead if the disks were empty under a map that awaited no registration. A newer map may await one.
+	ReplacedDiskID uint64 `json:"replaced_disk_id,omitempty"`
 	legacyGroups
 }
 
@@ -98,10 +100,11 @@ func MarkUnsynced(store blobstore.Store) error {
 // an operator has confirmed that the copy is current.
 func MarkCopied(store blobstore.Store) error {
 	stored, err := loadGroups(store)
-	if err != nil || stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 {
+	hasNoClaims := stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0
+	if err != nil || hasNoClaims && stored.ReplacedDiskID == 0 {
 		return err
 	}
-	if stored.UnregisteredDiskID != 0 {
+	if hasNoClaims || stored.UnregisteredDiskID != 0 {
 		return MarkUnsynced(store)
 	}
 	wasIntact := stored.WasIntactWhenCopied || len(stored.LossGroups) == 0
@@ -170,7 +173,7 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 func (table *GroupTable) FollowMap(view peer.View) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	hasRegistered := table.followRegistrationLocked(&view.Nodes[view.Self])
+	hasRegistered := table.followRegistrationLocked(view)
 	slots := map[uint32]SlotState{}
 	var syncedFormerGroups []uint32
 	ready, continued := maps.Clone(*table.ready.Load()), map[uint32]struct{}{}
@@ -275,7 +278,7 @@ func (table *GroupTable) reset(isReplaced bool) (isSaved bool) {
 	table.generation++
 	table.stored.SyncedFormerGroups = nil
 	table.stored.IsReplaced = table.stored.IsReplaced || isReplaced || table.stored.UnregisteredDiskID != 0
-	table.stored.UnregisteredDiskID = 0
+	table.stored.UnregisteredDiskID, table.stored.ReplacedDiskID = 0, 0
 	slots := map[uint32]SlotState{}
 	for group, state := range table.stored.Slots {
 		slots[group] = SlotState{Slot: state.Slot, MoveVersion: state.MoveVersion}

@@ -80,6 +80,9 @@ func (table *GroupTable) ConfirmMap(view peer.View) {
 	defer table.mutex.Unlock()
 	if table.stored.IsReplaced && table.epoch >= view.Epoch {
 		table.stored.IsReplaced = false
+		if !table.isUnregistered {
+			table.stored.ReplacedDiskID = 0
+		}
 		table.saveLocked()
 	}
 }

@@ -16,9 +16,19 @@
 **Tests.** `TestValuesReturnWithIntactVolumeThatIsMountedLate`, `TestGroupServesAfterLateMountsWithOneMachineDown`, `TestNewGroupServesWhileOneAddedNodeNeverStarts` and `TestGroupOfUnstartedCellServesAfterRemovalWithOneMachineDown`.
 For safety: `TestValuesDoNotReturnWithVolumeThatHasServedAlone`, `TestReplacedNodesOfNewGroupDoNotPassForNew`, `TestUnregisteredNodeAcknowledgesNoRecord` and `TestSeedsWithLateMountsAndNewGroups`.
 
-## Still open: growth in two steps
+## Growth in two steps
 
-An independent test ran `cluster add` and then `cluster grow`, both before the nodes started with a permit. With one of them missing, 35 and 39 of 120 uploads failed, because only the change that adds a node marks it.
-The later change cannot mark it, because the node may have acknowledged records by then. Marking every added node fixed this case, and was undone. An independent test lost the controllers' quorum between `rebuild-region` and the start of the new nodes, and all 40 uploads and 40 deletes failed until it returned.
-A node that is added before an upgrade is finalized, or before a recovery of the controllers, gets no registration either.
-`TestNodesThatGetGroupsInALaterChangeAreRegistered` is the expected failure.
+An independent test ran `cluster add` and then `cluster grow`, both before the nodes started with a permit. With one of them missing, 35 and 39 of 120 uploads failed, because only the change that added a node marked it.
+
+**Undone: marking every added node.** An independent test lost the controllers' quorum between `rebuild-region` and the start of the new nodes, and all 40 uploads and 40 deletes failed until it returned.
+
+**Fix.** The change that creates the groups marks each of their holders that sends no heartbeat and has only slots that are still moving to it. Such a node may have acknowledged records of those slots,
+so a registration now proves less: it covers the node's unmoved slots, and its other groups count as having lost records. The node may also start with the map of the addition, which has no mark.
+So all empty disks draw an ID, and their heartbeats carry it until they have confirmed their map. A plain addition and a rebuilt region still need no controller.
+
+**Cost.** A node that gets groups this way needs the controllers once, like one of `cluster add --grow`. After its registration, a node compares the videos of a moving slot even if the previous holder is complete.
+
+**Tests.** `TestNodesThatGetGroupsInALaterChangeAreRegistered`, `TestGroupOfALaterGrowthServesWhileOneAddedNodeNeverStarts` and `TestLateRegistrationCoversOnlyNewGroupsOfItsDisks`.
+
+**Still open.** A node that gets its groups before an upgrade is finalized gets no registration, because release 0.5.0 cannot decode the mark. A recovery of the controllers clears the mark too.
+`TestNodesThatGetGroupsBeforeFinalizationAreRegistered` is the expected failure.

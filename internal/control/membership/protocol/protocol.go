@@ -76,7 +76,7 @@ type Heartbeat struct {
 	UploadCount int64 `json:"upload_count,omitempty"`
 	// WasRefused is true if a peer has refused it since its last heartbeat. The controller then dials its address again.
 	WasRefused bool `json:"was_refused,omitempty"`
-	// DiskID becomes the clustermap.Node.FirstDiskID of an unregistered node. It is 0 if the node needs no such proof.
+	// DiskID becomes the clustermap.Node.FirstDiskID if the node is unregistered. It is 0 if the node needs no such proof.
 	DiskID uint64 `json:"disk_id,omitempty"`
 }
 

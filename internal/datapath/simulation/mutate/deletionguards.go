@@ -46,8 +46,13 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"registration: only the registered disks are a node's first", "internal/datapath/localstore/registration.go",
-			"diskID != self.FirstDiskID", "false",
+			"diskID == self.FirstDiskID", "self.FirstDiskID != 0",
 			"TestReplacedNodesOfNewGroupDoNotPassForNew",
+		},
+		{
+			"registration: it does not cover slots that were moving before it", "internal/datapath/localstore/registration.go",
+			"group, !isUnmoved)", "group, false)",
+			"TestLateRegistrationCoversOnlyNewGroupsOfItsDisks",
 		},
 		{
 			"registration: empty disks claim nothing before it", "internal/datapath/localstore/registration.go",
