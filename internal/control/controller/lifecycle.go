@@ -174,6 +174,7 @@ func (c *controller) checkOwnAddress(ctx context.Context, refuser *string) error
 	defer cancel()
 	switch isOwn, err := c.transport.CheckOwnAddress(ctx); {
 	case err == nil && !isOwn || c.isSuperseded.Load():
+		c.transport.ExpireInboundConnections()
 		return fmt.Errorf("%w=%s at address=%s: stop this one if it is a clone, or was moved or replaced",
 			errAddressTaken, c.configuration.Name, c.getOwnAddress())
 	case err != nil && refuser != nil && len(c.lastRound.Load().replies)*2 <= len(c.store.GetMap().Controllers):

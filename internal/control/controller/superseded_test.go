@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/controltest"
+	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
@@ -59,4 +60,41 @@ func TestControllerRefusesAFormerProcessThatAnotherPeerHasRefused(t *testing.T) 
 		former.HandleRefusal("east-0")
 		return errors.Is(callController(), rpc.ErrRefused)
 	})
+}
+
+// The former process keeps the nodes' connections, and no other controller can reveal its replacement.
+func TestRecoveryIsFoundedByTheReplacementOfAController(t *testing.T) {
+	const name = "east-controller"
+	cluster := controltest.Start(t)
+	for _, controllerName := range cluster.Controllers {
+		cluster.WipeController(controllerName)
+	}
+	configuration := cluster.GetControllerConfig(name)
+	credentials, err := secrets.LoadCredentials(configuration.CredentialsDirectory)
+	testsupport.RequireSuccess(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", configuration.Network.ListenAddress)
+	testsupport.RequireSuccess(t, err)
+	former, err := rpc.NewTransport(rpc.Options{
+		Credentials: credentials,
+		Resolve:     func(string) (rpc.Route, bool) { return rpc.Route{}, false },
+		Handler:     func(context.Context, rpc.Incoming) ([]byte, error) { return []byte("{}"), nil },
+	})
+	testsupport.RequireSuccess(t, err)
+	t.Cleanup(func() { _ = former.Close() })
+	go func() { _ = former.Serve(listener) }() // It ends with the listener.
+	node := cluster.Nodes["east-0"]
+	cluster.WaitUntil("the node reaches the former process", func() bool { return node.GetControllerStatus(t.Context()).ReachableCount == 1 })
+	testsupport.RequireSuccess(t, listener.Close())
+
+	cluster.StartController(name, replace)
+	witness := cluster.Nodes["west-0"]
+	cluster.WaitUntil("the replacement answers", func() bool {
+		witness.Transport.LocatePeer(t.Context(), name)
+		state, err := protocol.Call[protocol.StateReply](t.Context(), witness.Transport, name, protocol.MethodGetState, time.Minute, struct{}{})
+		return err == nil && state.Role == protocol.RoleWaiting
+	})
+	plan, err := connectClient(t, cluster).SubmitRecovery(t.Context(), membership.RecoveryRequest{Apply: true})
+	if err != nil || plan.NextEpoch.GetGeneration() == 0 {
+		t.Fatalf("plan=%+v err=%v, expected a new generation, which only the replacement can found", plan, err)
+	}
 }

@@ -36,6 +36,12 @@ const (
 
 var errNotRunning = errors.New("the membership agent has not started")
 
+// Transport is the part of rpc.Transport that a running Agent uses.
+type Transport interface {
+	rpc.Caller
+	LocatePeer(ctx context.Context, peerName string)
+}
+
 // Options configures Open.
 type Options struct {
 	NodeName         string
@@ -68,7 +74,7 @@ type Agent struct {
 	countUploads       func() int64
 	getDiskID          func() uint64
 
-	caller         atomic.Pointer[rpc.Caller]       // nil before Run
+	caller         atomic.Pointer[Transport]        // nil before Run
 	settings       atomic.Pointer[settings.Tracker] // nil before TrackSettings
 	moveEnds       atomic.Pointer[[]placement.MoveEnd]
 	freeBytes      atomic.Pointer[int64]
@@ -183,7 +189,7 @@ func (a *Agent) Resolve(peer string) (rpc.Route, bool) {
 	return protocol.ResolveRoute(a.GetMap(), a.region, peer)
 }
 
-func (a *Agent) getCaller() (rpc.Caller, error) {
+func (a *Agent) getCaller() (Transport, error) {
 	if caller := a.caller.Load(); caller != nil {
 		return *caller, nil
 	}

@@ -26,8 +26,9 @@ func (f functionCaller) Send(request rpc.Request, done func(rpc.Response)) (canc
 	done(f(request))
 	return func() {}
 }
-func (functionCaller) GetHealth(string) health.State     { return health.Responsive }
-func (functionCaller) GetRoundTrip(string) time.Duration { return 0 }
+func (functionCaller) LocatePeer(context.Context, string) {}
+func (functionCaller) GetHealth(string) health.State      { return health.Responsive }
+func (functionCaller) GetRoundTrip(string) time.Duration  { return 0 }
 
 func openAgent(t *testing.T, bootstrap *clustermap.Map) *Agent {
 	t.Helper()
@@ -152,7 +153,7 @@ func TestRecoveryRefusesWhileAnUnreachableQuorumCanAcknowledgeUploads(t *testing
 
 func TestAdminAPIWithoutControllers(t *testing.T) {
 	agent := openAgent(t, membershiptest.CreateMap(t, 5))
-	var caller rpc.Caller = functionCaller(func(rpc.Request) rpc.Response { return rpc.Response{Err: rpc.ErrPeerDown} })
+	var caller Transport = functionCaller(func(rpc.Request) rpc.Response { return rpc.Response{Err: rpc.ErrPeerDown} })
 	agent.caller.Store(&caller)
 	synctest.Test(t, func(t *testing.T) {
 		for _, testCase := range []struct {

@@ -15,7 +15,7 @@ import (
 const heartbeatTimeout = 1500 * time.Millisecond
 
 // Run sends heartbeats and installs the maps that their replies announce, until ctx ends.
-func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
+func (a *Agent) Run(ctx context.Context, caller Transport) {
 	a.caller.Store(&caller)
 	// Fetches and measurements run apart from heartbeats, so a slow disk or a large map cannot make the node look dead.
 	announcements := make(chan announcement, 1)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
@@ -61,6 +62,7 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
+	a.locateControllers(ctx, caller)
 	plan, err := a.planRecovery(ctx, caller, request.AcceptsMinority)
 	if err != nil {
 		return RecoveryPlan{}, err
@@ -86,6 +88,17 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	}
 	plan.NextEpoch, plan.IsApplied = reply.Epoch, true
 	return plan, a.CatchUp(ctx, plan.Founder, reply.Epoch)
+}
+
+// locateControllers ends the connections to former controllers. A replacement calls only other controllers, which may all be lost.
+func (a *Agent) locateControllers(ctx context.Context, transport Transport) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var dials sync.WaitGroup
+	for _, controller := range a.GetMap().Controllers {
+		dials.Go(func() { transport.LocatePeer(ctx, controller.Name) })
+	}
+	dials.Wait()
 }
 
 // reserveGeneration returns a generation that enough nodes have reserved while none had a newer map than base.

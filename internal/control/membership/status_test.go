@@ -11,7 +11,7 @@ import (
 func TestOneLateAnswerLeavesControllerReachable(t *testing.T) {
 	agent := openAgent(t, membershiptest.CreateMap(t, 5))
 	var hasTimedOut atomic.Bool
-	agent.caller.Store(new(rpc.Caller(functionCaller(func(request rpc.Request) rpc.Response {
+	agent.caller.Store(new(Transport(functionCaller(func(request rpc.Request) rpc.Response {
 		if request.Peer == "west-controller-0" || request.Peer == "east-controller-0" && !hasTimedOut.Swap(true) {
 			return rpc.Response{Err: rpc.ErrTimeout}
 		}

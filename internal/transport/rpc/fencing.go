@@ -102,22 +102,30 @@ func (transport *Transport) CheckOwnAddress(ctx context.Context) (isOwn bool, er
 	return incarnation == transport.incarnation, err
 }
 
-// RefreshLocation dials the peer's address in the background. If another process answers there, the one that was admitted so
-// far is refused from then on. A failed dial changes nothing.
+// LocatePeer dials the peer's address. If another process answers there, later calls go to that one, and the one that was
+// admitted so far is refused. A failed dial changes nothing.
+func (transport *Transport) LocatePeer(ctx context.Context, peerName string) {
+	peer := transport.getPeer(peerName)
+	established, incarnation, err := peer.fetchIncarnation(ctx)
+	if err != nil {
+		return
+	}
+	peer.mutex.Lock()
+	failures := peer.recordLocationLocked(established, incarnation)
+	peer.mutex.Unlock()
+	reportFailures(failures)
+}
+
+// RefreshLocation runs LocatePeer in the background, unless an earlier call is still doing so.
 func (transport *Transport) RefreshLocation(peerName string) {
 	peer := transport.getPeer(peerName)
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.location.isRefreshing = peer.location.isRefreshing || transport.startGoroutine(func() {
-		established, incarnation, err := peer.fetchIncarnation(transport.networkContext)
-		var failures []failure
+		transport.LocatePeer(transport.networkContext, peerName)
 		peer.mutex.Lock()
-		if err == nil {
-			failures = peer.recordLocationLocked(established, incarnation)
-		}
+		defer peer.mutex.Unlock()
 		peer.location.isRefreshing = false
-		peer.mutex.Unlock()
-		reportFailures(failures)
 	})
 }
 

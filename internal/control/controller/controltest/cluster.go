@@ -53,7 +53,7 @@ type Node struct {
 	*membership.Agent
 	AdminURL  string
 	FreeBytes *atomic.Int64
-	Transport rpc.Caller
+	Transport membership.Transport
 	Listener  net.Listener // of the transport
 	// RefusesDiskVersion makes the preparation of an upgrade fail.
 	RefusesDiskVersion *atomic.Bool
