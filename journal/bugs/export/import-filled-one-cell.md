@@ -18,6 +18,9 @@ On 48 real nodes in cells of 4 and 12 per region, the moves ended in 22 s, and a
 - The stop sets still paired machines of both cells while groups had holders in both.
 - A node that starts with an old map asks only its own cell, and the check of a removal selects groups by cell too. Neither was tested with a group in two cells.
 
+**Tried in the planner: merging the cells.** With two cells of 16 nodes per region joined into one, the planner moved no slot, because every node already had its share of the slots.
+The imported groups stayed on 48 of the 96 nodes. Spreading them needs the size of each group, and moves the same data as above.
+
 Adding nodes to the full cell with `cluster add --cell` gives the import more space.
 
 **Tests.** `TestImportFromSmallerClusterUsesEveryCell`. `TestImportIntoGrownClusterUsesEveryCell` is the expected failure.

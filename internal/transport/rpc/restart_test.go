@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+// After a restart of a whole cluster, a gateway's first cache misses call every node of its region.
+// See journal/bugs/membership/restart-opens-every-connection.md.
+func TestFirstCallsAfterARestartOpenFewConnectionsAtOnce(t *testing.T) {
+	t.Parallel()
+	const peerCount, maxDialCount = 200, 2 * maxTotalProbeCount
+	cluster, listener := newTestCluster(t), listenOnLoopback(t)
+	names := make([]string, peerCount)
+	for index := range names {
+		names[index] = "peer-" + strconv.Itoa(index)
+		// Preconnect skips loopback addresses.
+		cluster.routes.Store(names[index], Route{Address: strings.Replace(listener.Addr().String(), "127.0.0.1", "localhost", 1)})
+	}
+	// The listener answers no handshake, as an overloaded peer does not, so every accepted connection is a dial in progress.
+	exceeded := make(chan error, 1)
+	go func() {
+		for dialCount := 1; ; dialCount++ {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			defer accepted.Close()
+			if dialCount == maxDialCount+1 {
+				exceeded <- fmt.Errorf("calls to peerCount=%d have started over maxDialCount=%d handshakes before the first has ended", peerCount, maxDialCount)
+			}
+		}
+	}()
+	defer func() { testsupport.RequireSuccess(t, listener.Close()) }()
+	client := cluster.startTransport("client", Options{})
+	client.Preconnect(names)
+	for _, name := range names {
+		client.Send(Request{Peer: name, Timeout: testTimeout}, func(Response) {})
+	}
+	var violation error
+	select {
+	case violation = <-exceeded:
+	case <-time.After(handshakeGracePeriod): // Later dials may follow handshakes that were given up.
+	}
+	knownbug.ExpectFailure(t, violation)
+}
