@@ -10,8 +10,8 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
-// See journal/bugs/membership/unstarted-node-takes-candidate-slots.md.
-func TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts(t *testing.T) {
+// simulateUnstartedReceiver runs scenario while region 2 is down, with a video of a group that moves a slot to an unstarted node.
+func simulateUnstartedReceiver(t *testing.T, scenario func(cluster *cluster, gateway *node, subject *video)) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.machinesPerRegion, settings.groupCount = 3, 4
@@ -31,6 +31,27 @@ func TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		isMoving := func(slot clustermap.Slot) bool { return slot.Previous != clustermap.NoNode }
 		group := max(0, slices.IndexFunc(cluster.getMap().Groups, func(group clustermap.Group) bool { return slices.ContainsFunc(group.Slots, isMoving) }))
-		knownbug.ExpectFailure(t, cluster.deleteVideo(gateway, videosByGroup[uint32(group)]))
+		scenario(cluster, gateway, videosByGroup[uint32(group)])
+	})
+}
+
+// No controller reacts, as during a cut of one link. See journal/bugs/membership/unstarted-node-takes-candidate-slots.md.
+func TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts(t *testing.T) {
+	simulateUnstartedReceiver(t, func(cluster *cluster, gateway *node, subject *video) {
+		knownbug.ExpectFailure(t, cluster.deleteVideo(gateway, subject))
+	})
+}
+
+func TestWritesResumeWithRegionDownOnceSlotsReturnFromAnUnstartedNode(t *testing.T) {
+	simulateUnstartedReceiver(t, func(cluster *cluster, gateway *node, subject *video) {
+		change := placement.Change{MassFailureRegions: []string{cluster.getMap().Regions[2]}, IsSilent: map[clustermap.NodeIndex]bool{}}
+		for _, member := range cluster.selectNodes(func(member *node) bool { return member.process == nil }) {
+			change.IsSilent[member.index] = true
+		}
+		cluster.requireSuccess(cluster.changeMap(change))
+		time.Sleep(5 * time.Second)
+		cluster.requireSuccess(cluster.readVideo(gateway, subject))
+		cluster.requireSuccess(cluster.deleteVideo(gateway, subject))
+		cluster.finishScenario()
 	})
 }

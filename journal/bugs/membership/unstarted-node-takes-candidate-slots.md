@@ -8,6 +8,13 @@
 But the plan that adds new groups is the only one that can tell them from those with data. When the rebalancing may take either, [a small growth leaves the old nodes full](growth-left-new-nodes-empty.md) again:
 from 10 to 18 nodes per region, one kept 87 slots with data instead of 60. `cluster add` also no longer showed how much would move, and the status had no moves for a moment after the node's start.
 
+**Fixed in part: the slots return.** While no node of a region sends heartbeats, the leader reverses the candidate moves to silent nodes that have completed no move or await their registration.
+A mark-down does the same, but only after `repair.delay`, and not at all if the unstarted nodes make a mass failure. An ordinary growth is unaffected, because the rule needs a whole silent region.
+On 12 nodes, 52 of 60 deletes failed 15 s after the loss of a region, and now none. The moves start again when the region returns, and may then take new groups instead of those with data, as after a mark-down.
+
+**Still open** for the seconds until the controllers notice the loss, while only a link between two regions is cut, and without a quorum of the controllers.
+
 **Left to try.** Give the planner the size of each group. Or let a previous holder acknowledge for an unregistered receiver, and make the registration a new version of the group.
 
-**Test.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts`, an expected failure.
+**Tests.** `TestCandidateSlotsReturnFromUnstartedNodesOnlyWhileARegionIsSilent` and `TestWritesResumeWithRegionDownOnceSlotsReturnFromAnUnstartedNode`.
+`TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts` is the expected failure.
