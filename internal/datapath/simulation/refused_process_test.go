@@ -35,7 +35,9 @@ func TestRefusedProcessServesNoDeletedVideo(t *testing.T) {
 		cluster.refuseCaller(former)
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getHolder(3), deleted))
 		time.Sleep(5 * time.Second)
-		cluster.requireSuccess(cluster.checkNoGatewayServes(deleted, former))
+		if err := cluster.checkNoGatewayServes(deleted, former); err != nil {
+			cluster.fail(nil, "%v", err)
+		}
 
 		cluster.setInterceptor(nil)
 		time.Sleep(5 * time.Second)
@@ -84,7 +86,7 @@ func TestFormerProcessAcknowledgesNoWriteOfAnotherCell(t *testing.T) {
 		cluster.refuseCaller(former, cluster.listMachineNodes(former.machine)...)
 		for index, write := range listQuorumWrites(cluster, gateway, subject) {
 			if write() == nil {
-				t.Errorf("the write at index=%d has counted an acknowledgement of the former process", index)
+				cluster.fail(nil, "the write at index=%d has counted an acknowledgement of the former process", index)
 			}
 		}
 	})
