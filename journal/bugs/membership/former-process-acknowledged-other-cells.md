@@ -19,4 +19,4 @@ and needs two answers, or one and no refusal. It covers uploads, tombstones, pin
 
 **Cost.** On the write path between cells, one local round trip and three pings per 250 ms and target. With fewer than two responsive peers in its region, a target waits for another region. Writes inside a cell have one more lookup in the map.
 
-**Tests.** `TestFormerProcessAcknowledgesNoWriteOfAnotherCell`, `TestOneRefusingPeerBlocksNoWriteOfAnotherCell`.
+**Tests.** `TestFormerProcessAcknowledgesNoWriteOfAnotherCell`, `TestOneRefusingPeerBlocksNoWriteOfAnotherCell`, `TestVerifiersAreResponsiveNodesOfOtherMachines`.

@@ -75,11 +75,6 @@ func listDeletionGuards() []guard {
 			"TestFormerProcessAcknowledgesNoWriteOfAnotherCell",
 		},
 		{
-			"a former process is not verified by its own machine", "internal/transport/peer/verification.go",
-			"case view.Nodes[node].Machine == view.Nodes[view.Self].Machine:", "",
-			"TestFormerProcessAcknowledgesNoWriteOfAnotherCell",
-		},
-		{
 			"a former process is behind once its pulls are refused", "internal/datapath/deletion/confirm.go",
 			"if state.wasRefused {", "if false {",
 			"TestRefusedProcessServesNoDeletedVideo",
