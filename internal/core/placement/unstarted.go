@@ -29,11 +29,24 @@ func (p *pool) reverseMovesToUnstartedNodes(current *clustermap.Map, isSilent ma
 		}
 		for _, group := range p.groups {
 			for position, slot := range p.getSlots(group)[:clustermap.CandidateCount] {
-				if slot.Node == receiver.node && p.memberByNode[slot.Previous] != nil && !isSilent[slot.Previous] && !p.isNodeFull(slot.Previous) {
+				if slot.Node == receiver.node && p.memberByNode[slot.Previous] != nil && !isSilent[slot.Previous] &&
+					!p.isNodeFull(slot.Previous) && canSynchronize(current, group, isSilent) {
 					receiver.countSlots(position, -1)
 					p.reverseMove(group, position)
 				}
 			}
 		}
 	}
+}
+
+// canSynchronize reports whether the candidates that run and are not moving are a read quorum. A node that takes a slot back
+// counts only once it has pulled from one, whereas the unreversed slot would count as soon as its receiver starts.
+func canSynchronize(m *clustermap.Map, group uint32, isSilent map[clustermap.NodeIndex]bool) bool {
+	var missing clustermap.SlotSet
+	for index := range m.GetCandidateSlots(group).All() {
+		if slot := m.Groups[group].Slots[index]; isSilent[slot.Node] || slot.Previous != clustermap.NoNode {
+			missing = missing.With(index)
+		}
+	}
+	return m.IsWithinFaultBudget(group, missing)
 }

@@ -41,3 +41,28 @@ func TestCandidateSlotsReturnFromUnstartedNodesOnlyWhileARegionIsSilent(t *testi
 		}
 	}
 }
+
+func TestSlotStaysWithAnUnstartedNodeIfItsGroupHasNoReadQuorum(t *testing.T) {
+	f := fleet{3, 3, 1, false}
+	first := f.createMap(t)
+	added := applyChange(t, first, Change{Add: f.buildAllRegions(f.nodeCount, 1)}).Map
+	change := Change{MassFailureRegions: added.Regions[2:], IsSilent: map[clustermap.NodeIndex]bool{}}
+	for index, node := range added.Nodes {
+		change.IsSilent[clustermap.NodeIndex(index)] = index == 0 || index >= len(first.Nodes) || node.Region == 2
+	}
+	plan, err := PlanChange(added, change)
+	if err != nil || len(plan.Moves) == 0 {
+		t.Fatalf("moveCount=%d err=%v", len(plan.Moves), err)
+	}
+	for _, move := range plan.Moves {
+		silentCount := 0
+		for _, slot := range added.Groups[move.Group].Slots[:2*clustermap.CandidateCount] {
+			if change.IsSilent[slot.Node] {
+				silentCount++
+			}
+		}
+		if silentCount > 2 {
+			t.Errorf("move=%+v is in a group that lacks a region and silentCount=%d candidates", move, silentCount)
+		}
+	}
+}

@@ -55,3 +55,15 @@ func TestWritesResumeWithRegionDownOnceSlotsReturnFromAnUnstartedNode(t *testing
 		cluster.finishScenario()
 	})
 }
+
+// A read quorum needs the answer of a moving slot's receiver, so each unstarted one uses a machine of the fault budget.
+func TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts(t *testing.T) {
+	simulateUnstartedReceiver(t, func(cluster *cluster, gateway *node, subject *video) {
+		cluster.crashNodes(slices.DeleteFunc(cluster.listRegionNodes(1), func(member *node) bool { return member == gateway })...)
+		survivors := cluster.listRunningNodes()
+		cluster.crashNodes(survivors...)
+		cluster.startNodes(survivors...)
+		time.Sleep(20 * time.Second)
+		knownbug.ExpectFailure(t, cluster.readFirstChunk(gateway, subject))
+	})
+}

@@ -10,11 +10,16 @@ from 10 to 18 nodes per region, one kept 87 slots with data instead of 60. `clus
 
 **Fixed in part: the slots return.** While no node of a region sends heartbeats, the leader reverses the candidate moves to silent nodes that have completed no move or await their registration.
 A mark-down does the same, but only after `repair.delay`, and not at all if the unstarted nodes make a mass failure. An ordinary growth is unaffected, because the rule needs a whole silent region.
+A slot stays if its group has no read quorum, because the previous holder could then not synchronize it again, whereas a start of the receiver makes it count.
 On 12 nodes, 52 of 60 deletes failed 15 s after the loss of a region, and now none. The moves start again when the region returns, and may then take new groups instead of those with data, as after a mark-down.
 
 **Still open** for the seconds until the controllers notice the loss, while only a link between two regions is cut, and without a quorum of the controllers.
 
+**Reads, listings and demotions too.** A later test of client histories showed that a read quorum also needs a moving slot's receiver. With two unstarted nodes in a group, a region and one machine
+that fail together exceed it: listings fail, and after a restart of the survivors 37 of 200 videos got `503`. Demotions fail without any fault. No record is lost.
+The previous holder cannot count alone, because nothing tells a receiver that has never run from one that has acknowledged a delete and stopped.
+
 **Left to try.** Give the planner the size of each group. Or let a previous holder acknowledge for an unregistered receiver, and make the registration a new version of the group.
 
 **Tests.** `TestCandidateSlotsReturnFromUnstartedNodesOnlyWhileARegionIsSilent` and `TestWritesResumeWithRegionDownOnceSlotsReturnFromAnUnstartedNode`.
-`TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts` is the expected failure.
+`TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts` and `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts` are the expected failures.
