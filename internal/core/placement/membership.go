@@ -64,7 +64,9 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 			return noRegion, err
 		}
 	}
-	if needsRemovalCheck { // Silent nodes may return, so their own removal must stay within the budget too.
+	// Silent nodes may return, so their own removal must stay within the budget too, unless the operator states that they are
+	// lost. That does not permit a merge of cells other than by abandonsSilentCells.
+	if needsRemovalCheck && (!change.AcceptsDataLoss || next.CountUsedCells() < current.CountUsedCells()) {
 		if err := checkRemovalIsSafe(current, next, nil); err != nil {
 			return noRegion, err
 		}

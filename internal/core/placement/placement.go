@@ -68,7 +68,7 @@ type Change struct {
 	StoredBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
-	// AcceptsDataLoss permits the removal of a whole cell in which no node runs, with any videos that it has.
+	// AcceptsDataLoss permits the removal of silent nodes beyond the fault budget, and of a whole cell in which no node runs.
 	AcceptsDataLoss bool
 	// MassFailureRegions, unless it is empty, restricts the moves to the slots of down or removed nodes of the other regions.
 	// If a whole region is silent, candidate slots also return from nodes that have not started.

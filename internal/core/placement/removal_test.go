@@ -36,3 +36,24 @@ func TestRemovalCountsSilentNodes(t *testing.T) {
 		}
 	}
 }
+
+// Such a loss is a mass failure, so the lost nodes stay active.
+func TestAcceptedDataLossRemovesOnlySilentNodesBeyondTheFaultBudget(t *testing.T) {
+	f := fleet{3, 6, 1, false}
+	current, lostPattern := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(f.nodeCount, 4)}).Map, regexp.MustCompile("-[2-5]$")
+	for _, testCase := range []struct {
+		removedPattern             string
+		acceptsDataLoss, isAllowed bool
+	}{{"-[2-5]$", true, true}, {"-[2-5]$", false, false}, {"-[1-5]$", true, false}} {
+		change := Change{AcceptsDataLoss: testCase.acceptsDataLoss, IsSilent: map[clustermap.NodeIndex]bool{}}
+		for index, node := range current.Nodes {
+			change.IsSilent[clustermap.NodeIndex(index)] = lostPattern.MatchString(node.Name)
+			if regexp.MustCompile(testCase.removedPattern).MatchString(node.Name) {
+				change.Remove = append(change.Remove, node.Name)
+			}
+		}
+		if _, err := PlanChange(current, change); (err == nil) != testCase.isAllowed || err != nil && !strings.Contains(err.Error(), "could lose videos") {
+			t.Errorf("%+v: err=%v", testCase, err)
+		}
+	}
+}
