@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxLoadedBytes bounds the stored objects and parts that one batch reads, and so the extents that it releases.
+	// maxLoadedBytes bounds the stored rows that one batch or one page of a scan reads, and so their extents.
 	// The work for them must fit between two statements of a transaction, which every later writer would repeat.
 	maxLoadedBytes = 4 << 20
 	// maxUnmeasuredCount is the number of objects and uploads that a batch may read whatever their size.
@@ -83,6 +83,17 @@ func measureParts(ctx context.Context, q sqldb.Querier, keys keyRange) (sizeByte
 	const statement = "SELECT coalesce(sum(length(summary)), 0) FROM s3_rows WHERE row_key >= ? AND row_key < ?"
 	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.start), []byte(keys.end)}, &sizeBytes)
 	return sizeBytes, err
+}
+
+// measurePage returns the number of rows at the start of keys that reach maxLoadedBytes, or else scanPageRowCount.
+func measurePage(ctx context.Context, q sqldb.Querier, table string, keys keyRange) (rowCount int, err error) {
+	statement := `SELECT coalesce(min(row_count), $3) FROM (
+		SELECT count(*) OVER prefix AS row_count, sum(size_bytes) OVER prefix AS total_bytes FROM (
+			SELECT row_key, length(summary) + coalesce(length(content), 0) AS size_bytes FROM ` + table + `
+			WHERE row_key >= $1 AND row_key < $2 ORDER BY row_key LIMIT $3) AS sizes
+		WINDOW prefix AS (ORDER BY row_key)) AS totals WHERE total_bytes >= $4`
+	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.start), []byte(keys.end), scanPageRowCount, maxLoadedBytes}, &rowCount)
+	return rowCount, err
 }
 
 // submitDeletions submits a DeleteObjects until the writer has evaluated each of its keys.

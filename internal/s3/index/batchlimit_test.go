@@ -1,23 +1,15 @@
 package index
 
 import (
+	"slices"
 	"strconv"
 	"testing"
+	"time"
 )
 
 func testLargeDeletion(t testing.TB, f *fixture) {
-	const objectCount = 10
-	extent := uploadObject(f.videos.Store, "a").Extents[0]
-	object := Object{Summary: Summary{SizeBytes: MaxExtentCount}}
-	for range MaxExtentCount {
-		object.Extents = append(object.Extents, extent)
-	}
-	objectBytes := len(encodeValue(&object.Content))
-	var keys []string
-	for keyIndex := range objectCount {
-		keys = append(keys, strconv.Itoa(keyIndex))
-		f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: keys[keyIndex], Object: object}}, nil)
-	}
+	keys, objectBytes := f.putLargeObjects()
+	objectCount := len(keys)
 	name := f.createUpload("upload")
 	f.putPart(name, 1, "part", nil)
 	previousVersion := f.putObject("kept", "text").Version
@@ -35,5 +27,47 @@ func testLargeDeletion(t testing.TB, f *fixture) {
 	requireSuccess(t, err)
 	partBytes, err := measureParts(t.Context(), f.database, getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID)))
 	requireSuccess(t, err)
-	requireEqual(t, "partBytes exceeds a video's ID", partBytes > int64(len(extent.VideoID)), true)
+	requireEqual(t, "partBytes exceeds a video's ID", partBytes > int64(len(f.videos.IssueID("", 1))), true)
+}
+
+// putLargeObjects returns the keys of objects whose rows together have about three times maxLoadedBytes.
+func (f *fixture) putLargeObjects() (keys []string, objectBytes int) {
+	object := Object{Summary: Summary{SizeBytes: MaxExtentCount}}
+	object.Extents = slices.Repeat(uploadObject(f.videos.Store, "a").Extents, MaxExtentCount)
+	objectBytes = len(encodeValue(&object.Content))
+	for keyIndex := range 10 {
+		keys = append(keys, strconv.Itoa(keyIndex))
+		f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: keys[keyIndex], Object: object}}, nil)
+	}
+	return keys, objectBytes
+}
+
+func testScanOfLargeObjects(t testing.TB, f *fixture) {
+	keys, objectBytes := f.putLargeObjects()
+	f.putObject("small", "text")
+	rowCount := 0
+	requireSuccess(t, scanRange(t.Context(), f.database, scanRowsStatement, getPrefixRange(kindObject), func(rows []row) error {
+		rowCount += len(rows)
+		if (len(rows)-2)*objectBytes > maxLoadedBytes {
+			t.Errorf("a page has rowCount=%d with objectBytes=%d", len(rows), objectBytes)
+		}
+		return nil
+	}))
+	requireEqual(t, "rowCount", rowCount, len(keys)+1)
+	requireEqual(t, "extentCount", f.runCheck(CheckOptions{}).ExtentCount, int64(len(keys)*MaxExtentCount+1))
+}
+
+func TestLargeDeletionWaitsForTheCachesOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		keys, _ := f.putLargeObjects()
+		options := f.options
+		options.IsGateway = false // A process without the lock of the file waits like a gateway of PostgreSQL.
+		command := f.openProcess(options)
+		startedAt := time.Now()
+		command.submitRequest(buildDelete(keys...), nil)
+		if elapsed := time.Since(startedAt); elapsed < invalidationDelay || elapsed >= 2*invalidationDelay {
+			t.Errorf("elapsed=%s invalidationDelay=%s", elapsed, invalidationDelay)
+		}
+	})
 }

@@ -29,6 +29,7 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"UploadListing":             testUploadListing,
 	"Collection":                testCollection,
 	"Lifecycle":                 testLifecycle,
+	"ScanOfLargeObjects":        testScanOfLargeObjects,
 	"LargeDeletion":             testLargeDeletion,
 	"UploadExpiry":              testUploadExpiry,
 	"Initialization":            testInitialization,

@@ -82,8 +82,12 @@ func (s *storage) migrateFromSchema1(ctx context.Context, q sqldb.Querier) error
 func copyFormerRows(ctx context.Context, q sqldb.Querier) error {
 	const statement = "SELECT row_key, summary, content FROM s3_former_rows WHERE row_key > ? ORDER BY row_key LIMIT ?"
 	for lastRowKey := "\x00"; ; {
+		limit, err := measurePage(ctx, q, "s3_former_rows", keyRange{lastRowKey + "\x00", allRows.end})
+		if err != nil {
+			return err
+		}
 		var rows []row
-		err := q.Query(ctx, statement, []any{[]byte(lastRowKey), scanPageRowCount}, func(scan sqldb.ScanFunc) error {
+		err = q.Query(ctx, statement, []any{[]byte(lastRowKey), limit}, func(scan sqldb.ScanFunc) error {
 			var scanned row
 			if err := scan(&scanned.Key, &scanned.Summary, &scanned.Content); err != nil {
 				return err

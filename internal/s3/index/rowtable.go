@@ -181,12 +181,18 @@ func readVersionedRange(
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
 func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, visit func([]row) error) error {
 	for {
-		rows, err := readRange(ctx, q, statement, keys, scanPageRowCount)
+		limit, err := scanPageRowCount, error(nil)
+		if statement == scanRowsStatement {
+			if limit, err = measurePage(ctx, q, "s3_rows", keys); err != nil {
+				return err
+			}
+		}
+		rows, err := readRange(ctx, q, statement, keys, limit)
 		if err != nil || len(rows) == 0 {
 			return err
 		}
 		keys.start = rows[len(rows)-1].Key + "\x00"
-		if err := visit(rows); err != nil || len(rows) < scanPageRowCount {
+		if err := visit(rows); err != nil || len(rows) < limit {
 			return err
 		}
 	}

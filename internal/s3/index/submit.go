@@ -25,12 +25,21 @@ func (x *Index) Submit(ctx context.Context, request Request) (Result, error) {
 	if err := validateRequest(request); err != nil {
 		return Result{}, err
 	}
+	submit := x.submitOnce
 	if request.DeleteObjects != nil {
-		return x.submitDeletions(ctx, request)
+		submit = x.submitDeletions
 	}
-	return x.submitOnce(ctx, request)
+	result, err := submit(ctx, request)
+	if _, isRefusal := errors.AsType[Refusal](err); err != nil && !isRefusal {
+		return result, err
+	}
+	if delay := x.getAcknowledgementDelay(request); delay > 0 && !wait.Sleep(ctx, delay) {
+		return Result{}, wrapUnavailable(ctx.Err())
+	}
+	return result, err
 }
 
+// submitOnce returns when this gateway has seen the request's batch, which the other gateways may not have.
 func (x *Index) submitOnce(ctx context.Context, request Request) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
@@ -44,9 +53,6 @@ func (x *Index) submitOnce(ctx context.Context, request Request) (Result, error)
 	answer, err := x.awaitResponse(ctx, encryptSecrets(request, x.key))
 	if err != nil {
 		return Result{}, wrapUnavailable(err)
-	}
-	if delay := x.getAcknowledgementDelay(request); delay > 0 && !wait.Sleep(ctx, delay) {
-		return Result{}, wrapUnavailable(ctx.Err())
 	}
 	if answer.Refusal != "" {
 		return Result{}, answer.Refusal
