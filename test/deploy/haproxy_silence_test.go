@@ -250,13 +250,11 @@ func TestHAProxyKeepsAnUploadThroughAStallOfItsNode(t *testing.T) {
 // A node that drains fails its health checks, and then refuses their connections, while it ends its requests.
 func TestHAProxyKeepsASlowUploadOnAStoppingNode(t *testing.T) {
 	t.Parallel()
-	testcluster.WaitUntil(t, "the upload succeeds", func() error {
-		site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
-		for name := range site.nodeAddresses {
-			site.nodeAddresses[name] = startStoppingServer(t, 2*time.Second).Listener.Addr().String()
-		}
-		return checkSlowUpload(t, site.startPlainHAProxy())
-	})
+	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+	for name := range site.nodeAddresses {
+		site.nodeAddresses[name] = startStoppingServer(t, 2*time.Second).Listener.Addr().String()
+	}
+	testcluster.Require(t, checkSlowUpload(t, site.startPlainHAProxy(noTimers...)))
 }
 
 // startStoppingServer returns a server that drains from its first upload on, closes its listener after drainPeriod,

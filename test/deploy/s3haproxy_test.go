@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -128,11 +129,26 @@ func TestS3HAProxyEndsAWriteOnAHungGateway(t *testing.T) {
 	}
 }
 
+// The gateway refuses the checks for longer than the silence of a hung one, which is 1 s here. No check times out.
 func TestS3HAProxyKeepsASlowWriteOnAStoppingGateway(t *testing.T) {
 	t.Parallel()
-	testcluster.WaitUntil(t, "the write succeeds", func() error {
-		site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
-		startGateway := func() string { return startStoppingServer(t, 0).Listener.Addr().String() }
-		return checkSlowUpload(t, startPlainS3HAProxy(site, startGateway(), startGateway()))
-	})
+	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+	startGateway := func() string { return startStoppingServer(t, 0).Listener.Addr().String() }
+	testcluster.Require(t, checkSlowUpload(t, startPlainS3HAProxy(site, startGateway(), startGateway(), " 10000:", " 1000:", "gt 1000 }", "gt 3600000 }",
+		"timeout connect 700ms", "timeout connect 1h", "timeout connect 4s", "timeout connect 1h", "timeout server 4s", "timeout server 1h", "timeout check 10s", "timeout check 1h")))
+}
+
+// A check that the relay does not accept would mark its gateway down, which ends every transfer.
+func TestS3HAProxyChecksItsGatewaysAtItsConnectionLimit(t *testing.T) {
+	t.Parallel()
+	nodes := &hangingNodes{t: t}
+	site := newMockSite(t, nodes.serveRequest)
+	proxyURL := startPlainS3HAProxy(site, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"],
+		"\nglobal\n", "\nglobal\n    maxconn 20\n", "maxconn 100000", "maxconn 10\n    backlog 100", "timeout http-request 10s", "timeout http-request 1h")
+	for range 30 {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(proxyURL, "http://"))
+		testcluster.Require(t, err)
+		defer connection.Close()
+	}
+	waitUntilAtLeast(t, &nodes.checkCount, nodes.checkCount.Load()+12)
 }

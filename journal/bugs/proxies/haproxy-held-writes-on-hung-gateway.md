@@ -15,5 +15,6 @@
 The write gets `502` after about 18 s. No rule waits for its response, so no refusal is lost.
 
 **Cost.** A download on a gateway that hangs for that long fails, although it could have resumed. One check instead of two removes or readmits a gateway. The log calls a dead gateway `stopping`.
+HAProxy accepts 100,000 clients, because a check that found no free connection would end every transfer: `TestS3HAProxyChecksItsGatewaysAtItsConnectionLimit`.
 
 **Test.** `TestS3HAProxyEndsAWriteOnAHungGateway`. `TestS3HAProxyKeepsASlowWriteOnAStoppingGateway` fails without the `404`.

@@ -25,3 +25,7 @@ so a read whose node hangs just after answering another would wait for 10 minute
 
 **Tried again:** a decision after 25 ms, which moves a read if its node has been silent for 20 ms. That test's reads then met the limit. But 50 slow reads of healthy nodes reached them 208 times,
 and reads in a hung region used up their moves before its removal, and got no response. It was reverted.
+
+**Tried a third time:** a backend for the videos that the proxy has served before, which gives the routed node 25 ms, and then passes the read to the usual rules through a second hop.
+A slow first read is then not repeated, and no move is used up. The test's reads met the limit. But 20 stalls of 60 ms turned 40 reads into 60 requests on 24 connections, instead of 40 on one.
+In an overload, each hot read would cost a repetition and a TLS handshake, so it was not kept.

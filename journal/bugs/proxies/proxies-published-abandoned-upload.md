@@ -18,3 +18,6 @@ An isolated node refuses an upload at once, so `isolated_writes` needs no twin.
 **Open.** HAProxy alone still publishes the upload: `TestHAProxyEndsAnUploadWhenItsClientCloses` is an expected failure.
 With `option abortonclose` in `writes` it ends that upload, but a half-closed one then gets no result, and `TestHAProxyAnswersOtherRequestsAfterAHalfClose` fails.
 A node tells the two apart by [sending the start of its status line](../http/half-close-refuses-waiting-upload.md), and HAProxy forwards only whole headers.
+
+**Tried:** a mock node that sends `100 Continue` every 500 ms while the upload waits. HAProxy forwards those, a closed client resets, and the node's request ended after 1 s. A half-closed client got its `201`,
+as did Go, curl and Python. But `fetch` of Node.js 20 failed with `bad response`, for an upload that was stored. That is worse than the bug, so no node sends them.
