@@ -17,6 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
 const (
@@ -190,6 +191,9 @@ func (a *Agent) callController(
 		controller = report.Name
 		request, deadline := buildRequest(report), time.Now().Add(commitPeriod)
 		reply, err = protocol.Call[protocol.ChangeReply](ctx, caller, controller, method, changeTimeout, request)
+		if rpc.IsRefusal(err) {
+			return protocol.ChangePlan{}, fmt.Errorf("the call to controller=%s was refused, so nothing has changed; send the request to another node: %w", controller, err)
+		}
 		if err != nil {
 			if message, isChange := request.(protocol.ChangeMessage); isChange && message.Apply {
 				wait.Sleep(ctx, time.Until(deadline))

@@ -39,6 +39,12 @@ var (
 	errPeerReplaced = errors.New("another process answers at its address")
 )
 
+// IsRefusal reports whether a call has ended with ErrRefused or with the ErrFenced of either side, so that its handler never runs.
+func IsRefusal(err error) bool {
+	remote, isRemote := errors.AsType[*RemoteError](err)
+	return errors.Is(err, ErrRefused) || errors.Is(err, ErrFenced) || isRemote && remote.Message == ErrFenced.Error()
+}
+
 // parseRefusal returns the refusal that has the given text, or nil.
 func parseRefusal(text string) error {
 	for _, refusal := range []error{ErrRefused, ErrSuperseded} {
