@@ -75,7 +75,7 @@ func (g Grant) buildStatements() (statements []grantStatement) {
 	return statements
 }
 
-// AddGrant adds statements to the bucket's policy. It is idempotent, and removes no right.
+// AddGrant adds statements to the bucket's policy. It is idempotent, and removes no right of an existing key.
 func (a Accounts) AddGrant(ctx context.Context, grant Grant) error {
 	if strings.ContainsAny(grant.Prefix, "*?") || strings.Contains(grant.Prefix, "${") {
 		return fmt.Errorf("prefix=%q has *, ? or ${, which a policy takes for a pattern", grant.Prefix)
@@ -89,6 +89,15 @@ func (a Accounts) AddGrant(ctx context.Context, grant Grant) error {
 	}
 	return a.editPolicy(ctx, grant.Bucket, func(document []byte) ([]byte, error) {
 		document = replaceStatements(grant.Bucket, document, isReplaced, added)
+		// The deletion of a key precedes the removal of its grants, which may be in progress or interrupted.
+		policy, _ := ParsePolicy(grant.Bucket, document) // The validation reports the error.
+		deletedIDs, err := a.ResolveAccounts(slices.DeleteFunc(policy.ListAccessKeys(), func(id string) bool { return id == grant.AccessKeyID }))
+		if err != nil {
+			return nil, err
+		}
+		for _, deletedID := range deletedIDs {
+			document = removeGrantStatements(grant.Bucket, document, deletedID)
+		}
 		return document, a.validateGrantedPolicy(grant.Bucket, document)
 	})
 }
@@ -109,9 +118,8 @@ func (a Accounts) validateGrantedPolicy(bucketName string, document []byte) erro
 // RemoveGrants removes the statements that AddGrant wrote for an access key. It reports whether others still name it.
 // It returns ErrNoGrant if no statement named the key.
 func (a Accounts) RemoveGrants(ctx context.Context, accessKeyID, bucketName string) (isStillNamed bool, err error) {
-	isGrant := func(id string) bool { return strings.HasPrefix(id, getStatementPrefix(accessKeyID)) }
 	err = a.editPolicy(ctx, bucketName, func(document []byte) ([]byte, error) {
-		edited := replaceStatements(bucketName, document, isGrant, nil)
+		edited := removeGrantStatements(bucketName, document, accessKeyID)
 		policy, _ := ParsePolicy(bucketName, edited) // An invalid policy must not prevent a revocation.
 		isStillNamed = slices.Contains(policy.ListAccessKeys(), accessKeyID)
 		if bytes.Equal(edited, document) && !isStillNamed {
@@ -120,6 +128,11 @@ func (a Accounts) RemoveGrants(ctx context.Context, accessKeyID, bucketName stri
 		return edited, nil
 	})
 	return isStillNamed, err
+}
+
+func removeGrantStatements(bucketName string, document []byte, accessKeyID string) []byte {
+	isGrant := func(id string) bool { return strings.HasPrefix(id, getStatementPrefix(accessKeyID)) }
+	return replaceStatements(bucketName, document, isGrant, nil)
 }
 
 // replaceStatements removes statements by their Sid, and appends others. It returns nil if none remains. It keeps the

@@ -101,6 +101,10 @@ type Index struct {
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 
+	// isClosing makes the writer end its batch, resign, and forward its queue. It then closes writerStopped.
+	isClosing     atomic.Bool
+	writerStopped chan struct{}
+
 	cancel     context.CancelFunc
 	closed     <-chan struct{}
 	goroutines sync.WaitGroup
@@ -153,6 +157,7 @@ func newIndex(opened storage, options Options) *Index {
 		options:       options,
 		writerTrigger: wait.NewTrigger(),
 		pollTrigger:   wait.NewTrigger(),
+		writerStopped: make(chan struct{}),
 		primaryLosses: wait.NewTrigger(),
 		election:      election{processID: generateID()},
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
@@ -233,8 +238,15 @@ func (x *Index) startLoops(ctx context.Context) error {
 	return nil
 }
 
-// Close resigns the lease, and fails the requests in progress with ErrUnavailable.
+// Close resigns the lease, and fails this process's requests in progress with ErrUnavailable. The writer's queue is
+// the only copy of the requests of other processes, so it gets handoverTimeout to pass them on.
 func (x *Index) Close() error {
+	x.isClosing.Store(true)
+	x.writerTrigger.Fire()
+	select {
+	case <-x.writerStopped:
+	case <-time.After(handoverTimeout):
+	}
 	x.cancel()
 	x.goroutines.Wait()
 	return x.releaseResources()

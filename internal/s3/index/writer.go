@@ -16,6 +16,8 @@ const (
 	requestPollPeriod = 25 * time.Millisecond
 	// batchTimeout limits the three steps of a batch together.
 	batchTimeout = 30 * time.Second
+	// handoverTimeout is how long Close waits for the current batch and the forwarding of the queue.
+	handoverTimeout = 3 * time.Second
 	// reelectionDelay follows a term. It exceeds idlePollPeriod, so that another gateway can take over.
 	reelectionDelay = 500 * time.Millisecond
 )
@@ -47,6 +49,7 @@ func (w *writer) setState(state headState) {
 }
 
 func (w *writer) runLoop(ctx context.Context) {
+	defer close(w.writerStopped)
 	reportFailure := w.newFailureReporter(ctx, "write")
 	for ctx.Err() == nil {
 		switch observed := w.getElection(); {
@@ -55,6 +58,8 @@ func (w *writer) runLoop(ctx context.Context) {
 			w.termEndedAt = time.Now()
 		case w.queue.getLength() > 0:
 			reportFailure(w.forwardRequests(ctx))
+		case w.isClosing.Load():
+			return
 		default:
 			w.writerTrigger.Wait(ctx, requestPollPeriod)
 		}
@@ -65,7 +70,7 @@ func (w *writer) runLoop(ctx context.Context) {
 func (w *writer) isCandidate() bool { return w.options.IsGateway || w.hasWaiters() }
 
 func (w *writer) shouldClaim(observed *election) bool {
-	if !w.isCandidate() || time.Since(w.termEndedAt) < reelectionDelay {
+	if w.isClosing.Load() || !w.isCandidate() || time.Since(w.termEndedAt) < reelectionDelay {
 		return false
 	}
 	// The holder of gatewayLock knows that no other gateway is alive.
@@ -196,7 +201,7 @@ func (w *writer) commitBatches(ctx context.Context) error {
 		return err
 	}
 	electedAt := time.Now()
-	for !w.shouldResign(time.Since(electedAt)) {
+	for !w.isClosing.Load() && !w.shouldResign(time.Since(electedAt)) {
 		if err := runWithTimeout(ctx, batchTimeout, w.commitNextBatch); err != nil {
 			return err
 		}

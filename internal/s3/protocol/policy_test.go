@@ -143,6 +143,26 @@ func TestGrantNamesADeletedKeyOfThePolicy(t *testing.T) {
 	}
 }
 
+func TestGrantSucceedsBeforeTheGrantsOfADeletedKeyAreRemoved(t *testing.T) {
+	f := startFixture(t)
+	accounts := access.Accounts{Index: f.names}
+	addGrant := func(accessKeyID string) {
+		f.createAccessKey(accessKeyID)
+		f.requireSuccess(accounts.AddGrant(t.Context(), access.Grant{AccessKeyID: accessKeyID, Bucket: testBucket, CanRead: true}))
+	}
+	addGrant("KEPT")
+	addGrant("OLD")
+	_, err := f.names.Submit(t.Context(), index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: "OLD"}})
+	f.requireSuccess(err)
+	addGrant("NEW")
+	bucket, err := f.names.GetBucket(t.Context(), testBucket)
+	f.requireSuccess(err)
+	policy, err := access.ParsePolicy(testBucket, bucket.Policy)
+	if accessKeyIDs := strings.Join(policy.ListAccessKeys(), " "); err != nil || accessKeyIDs != "KEPT NEW" {
+		t.Errorf("accessKeyIDs=%q err=%v", accessKeyIDs, err)
+	}
+}
+
 // HeadObject needs the same action as GetObject, and is always authorized by the library.
 func TestPlainGetIsAuthorizedLikeHead(t *testing.T) {
 	f := startFixture(t, trustProxies())
