@@ -44,12 +44,12 @@ func TestFormNeedsABoundaryAfterItsFileButNoLineEnd(t *testing.T) {
 	}
 	ending := formatFormPart(`name="submit"`, "a") + "--b--"
 	for _, content := range contents {
-		for end := range len(ending) {
+		for end := range len("--b") {
 			f.expectReply(sendForm(content, ending[:end]), http.StatusBadRequest, "MalformedPOSTRequest")
 		}
 	}
 	f.expectNothingStored()
-	for _, ending := range []string{"--b--", "--b--\r\n", ending} {
+	for _, ending := range []string{"--b", "--b--", "--b--\r\n", ending} {
 		for _, content := range contents {
 			f.expectReply(sendForm(content, ending), http.StatusNoContent, "")
 			f.expectContent(s3.GetObjectInput{Key: new("clip")}, content)

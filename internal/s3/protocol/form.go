@@ -17,8 +17,8 @@ import (
 
 const (
 	fileField = "file"
-	// finalLineEnd is optional after the closing boundary of a form.
-	finalLineEnd = "\r\n"
+	// closingSuffix is optional after the last boundary of a form.
+	closingSuffix = "--\r\n"
 )
 
 // formFields are the fields without the prefix "x-amz-" that the gateway applies or validates.
@@ -80,22 +80,16 @@ func replaceFormFile(request *fasthttp.RequestCtx) error {
 	}
 	raw.isRecording = false
 	body := verifyHeaderDigests(request, io.MultiReader(bytes.NewReader(raw.formPrefix), raw))
-	// The parser reports the end of its input within a part's header as io.EOF, like the closing boundary.
-	parts := multipart.NewReader(io.MultiReader(body, strings.NewReader(finalLineEnd), truncatedFormReader{}), findFormBoundary(request))
+	parts := multipart.NewReader(body, findFormBoundary(request))
 	file := &formFile{MpFileReader: form.FileRdr, body: body, parts: parts, proposedBytes: form.ProposedSize}
 	if err := file.findContent(form.Fields); err != nil {
 		return convertFormError(err)
 	}
 	form.FileRdr = file
-	form.ProposedSize += int64(len(finalLineEnd)) // The library limits the file to this size, and has subtracted that line end.
+	form.ProposedSize += int64(len(closingSuffix)) // The library limits the file to this size, and has subtracted that suffix.
 	request.SetUserValue(string(utils.ContextKeyObjectPostResult), form)
 	return nil
 }
-
-// truncatedFormReader follows the body of a form, so that only a closing boundary ends the form without an error.
-type truncatedFormReader struct{}
-
-func (truncatedFormReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 
 // formFile reads the field "file". It returns io.EOF only once the rest of the form is valid too.
 type formFile struct {
