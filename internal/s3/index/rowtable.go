@@ -181,8 +181,9 @@ func readVersionedRange(
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
 func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, visit func([]row) error) error {
 	for {
-		limit, err := scanPageRowCount, error(nil)
+		limit := scanPageRowCount
 		if statement == scanRowsStatement {
+			var err error
 			if limit, err = measurePage(ctx, q, "s3_rows", keys); err != nil {
 				return err
 			}
