@@ -63,7 +63,7 @@ func (p *pool) estimateSlotBytes(storedBytes map[clustermap.NodeIndex]int64) flo
 
 // relieveReceivers unblocks the moves to members that are out of space. A third node cannot take over such a move, because
 // the receiver has a part of the records and must stay listed. So the move is reversed, and a later plan chooses another
-// receiver. If its source has failed or is full too, the receiver makes space by giving away its other slots, one at a time.
+// receiver. If its source has failed, the receiver may pass the slot on. Otherwise it makes space by giving away its other slots, one at a time.
 func (p *pool) relieveReceivers() {
 	isBlocked, isSending := map[*member]bool{}, map[*member]bool{}
 	for _, group := range p.groups {
@@ -78,6 +78,8 @@ func (p *pool) relieveReceivers() {
 			case p.canReturnSlot(group, position):
 				receiver.countSlots(position, -1)
 				p.reverseMove(group, position)
+				isSending[receiver] = true
+			case p.tryPassSlotOn(group, position):
 				isSending[receiver] = true
 			default:
 				isBlocked[receiver] = true
@@ -100,6 +102,24 @@ func (p *pool) canReturnSlot(group uint32, position int) bool {
 	}
 	return p.memberByNode[source] != nil ||
 		slices.ContainsFunc(p.members, func(other *member) bool { return !other.isFull && p.canReceive(slots, position, other) })
+}
+
+// tryPassSlotOn makes the receiver of a repair the source of a move to a node with space, which rebuilds the rest. The failed
+// node then leaves the slot list, so a candidate must have been removed: one that is only down may have a last replica.
+func (p *pool) tryPassSlotOn(group uint32, position int) bool {
+	slot := &p.getSlots(group)[position]
+	source := slot.Previous
+	if state := p.m.Nodes[source].State; state.IsServing() || state == clustermap.StateDown && position < clustermap.CandidateCount {
+		return false
+	}
+	slot.Previous = clustermap.NoNode
+	receiver := p.chooseReceiver(group, position)
+	if receiver == nil || receiver.isFull {
+		slot.Previous = source
+		return false
+	}
+	p.assignSlot(group, position, receiver)
+	return true
 }
 
 func (p *pool) moveOneSlotFrom(source *member) {

@@ -13,8 +13,7 @@ import (
 
 const fullNode clustermap.NodeIndex = 1
 
-// planWithFullNode returns the number of slots that are moving to fullNode after change, and to any node.
-func planWithFullNode(t *testing.T, current *clustermap.Map, change placement.Change) (fullCount, totalCount int) {
+func planAroundFullNode(t *testing.T, current *clustermap.Map, change placement.Change) *clustermap.Map {
 	t.Helper()
 	change.FreeBytes = map[clustermap.NodeIndex]int64{}
 	for index := range current.Nodes {
@@ -23,7 +22,13 @@ func planWithFullNode(t *testing.T, current *clustermap.Map, change placement.Ch
 	change.FreeBytes[fullNode] = 1 << 20
 	plan, err := placement.PlanChange(current, change)
 	testsupport.RequireSuccess(t, err)
-	for _, group := range plan.Map.Groups {
+	return plan.Map
+}
+
+// planWithFullNode returns the number of slots that are moving to fullNode after change, and to any node.
+func planWithFullNode(t *testing.T, current *clustermap.Map, change placement.Change) (fullCount, totalCount int) {
+	t.Helper()
+	for _, group := range planAroundFullNode(t, current, change).Groups {
 		for _, slot := range group.Slots {
 			if slot.Previous != clustermap.NoNode {
 				if totalCount++; slot.Node == fullNode {
@@ -56,7 +61,36 @@ func TestMoveLeavesReceiverThatHasBecomeFull(t *testing.T) {
 	}
 }
 
-// Other files take whatever the receiver frees, and the slot cannot return to its source, which is down.
+// Other files take whatever the receiver frees. Only the candidate slots of a node that may return have to wait.
+func TestRepairIsPassedOnByReceiverWhoseDiskStaysFull(t *testing.T) {
+	current := placementtest.CreateMap(t, 6, 10)
+	names := []string{current.Nodes[0].Name}
+	for _, change := range []placement.Change{{MarkDown: names}, {Remove: names}} {
+		repair, err := placement.PlanChange(current, change)
+		testsupport.RequireSuccess(t, err)
+		relief, passedCount := planAroundFullNode(t, repair.Map, placement.Change{}), 0
+		for index, group := range repair.Map.Groups {
+			for slot, before := range group.Slots {
+				if before.Node != fullNode || before.Previous == clustermap.NoNode {
+					continue
+				}
+				after := relief.Groups[index].Slots[slot]
+				isPassedOn := after.Previous == fullNode && relief.Groups[index].Version == relief.Epoch
+				mustWait := change.MarkDown != nil && repair.Map.GetCandidateSlots(uint32(index)).Has(slot)
+				if mustWait && after != before || !mustWait && !isPassedOn {
+					t.Errorf("change=%+v group=%d slot=%d: before=%+v after=%+v", change, index, slot, before, after)
+				} else if isPassedOn {
+					passedCount++
+				}
+			}
+		}
+		if passedCount == 0 {
+			t.Errorf("change=%+v: no slot was passed on", change)
+		}
+	}
+}
+
+// The same for candidate slots, whose source is down and may have a last replica.
 func TestRepairLeavesReceiverWhoseDiskStaysFull(t *testing.T) {
 	current := placementtest.CreateMap(t, 3, 6)
 	plan, err := placement.PlanChange(current, placement.Change{MarkDown: []string{current.Nodes[0].Name}})

@@ -6,6 +6,7 @@
 //   - A slot has one move at a time. Its new node is replaced only if that node
 //     is down or removed, and the node that held the data stays listed. A move
 //     to a node that is out of space, or has not started while a region is silent, may be reversed.
+//     A receiver that is out of space may pass on a slot whose source has failed.
 //   - A move from a serving node starts on a replica candidate only while no
 //     other candidate of that group and region is moving, so that a group's
 //     unsynced candidates stay within the fault budget.

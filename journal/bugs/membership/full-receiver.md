@@ -16,6 +16,6 @@ None of 2,700 further runs cycled. All 900 ended where the disks had 1.6 to 2.6 
 
 **Cost.** A reversed move transfers its part three times. The leader plans after each report of free space while slots move. Rebalancing leaves a node about two slots of free space.
 
-**Limit.** A repair still waits if the receiver's own slots free no space, as when other files take all that is freed. It ends with free space, or once the down node returns.
+**Limit.** A repair still waited if the receiver's own slots freed no space. That is [partly fixed](repair-waited-for-full-receiver.md).
 
 **Tests.** `TestMoveLeavesReceiverThatHasBecomeFull`, `TestMovesEndOnFiniteDisks`.
