@@ -266,6 +266,12 @@ func (index *index) requestReconciliation() {
 	index.tailRecordCount++ // makes a checkpoint due
 }
 
+func (index *index) requestCheckpoint() {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.tailRecordCount++
+}
+
 func (index *index) addDropRequest() {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()

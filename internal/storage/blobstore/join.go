@@ -105,7 +105,9 @@ func (set *volumeSet) persistUnloggedDrops() error {
 	if volume == nil || !volume.index.hasUnloggedDrops() {
 		return nil
 	}
-	err := volume.ignoreFailure(volume.runInterruptibly(volume.writeCheckpoint))
+	// A merge reads one block at a time, which would delay the writes that publish the volume. The next checkpoint starts it.
+	err := volume.ignoreFailure(volume.runInterruptibly(func() error { return volume.persistIndex(true) }))
+	volume.index.requestCheckpoint()
 	if errors.Is(err, ErrFull) {
 		set.requestReconciliation()
 	}

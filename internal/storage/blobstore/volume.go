@@ -205,7 +205,10 @@ func (volume *volume) handleOpenError(err error) error {
 }
 
 // writeCheckpoint persists the index.
-func (volume *volume) writeCheckpoint() error {
+func (volume *volume) writeCheckpoint() error { return volume.persistIndex(false) }
+
+// persistIndex is writeCheckpoint. With defersMerges, Pebble starts no merge of tables before the next one.
+func (volume *volume) persistIndex(defersMerges bool) error {
 	if err := volume.checkWritable(); err != nil {
 		return err
 	}
@@ -218,7 +221,7 @@ func (volume *volume) writeCheckpoint() error {
 	if err != nil {
 		return volume.handleError(fmt.Errorf("write checkpoint: %w", err))
 	}
-	volume.index.database.defersMerges = !canMerge
+	volume.index.database.defersMerges = defersMerges || !canMerge
 	return volume.handleError(volume.index.persistCheckpoint(volume.index.captureCheckpoint()))
 }
 
