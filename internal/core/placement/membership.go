@@ -60,14 +60,15 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	needsRemovalCheck := len(change.Remove) > 0 && !abandonsSilentCells(current, next, change)
 	if needsRemovalCheck || rebuiltRegion != noRegion {
-		if err := checkRemovalIsSafe(current, next, change.IsSilent); err != nil {
+		if err := checkRemovalIsSafe(current, next, change.IsSilent, "drain the node first"); err != nil {
 			return noRegion, err
 		}
 	}
 	// Silent nodes may return, so their own removal must stay within the budget too, unless the operator states that they are
 	// lost. That does not permit a merge of cells other than by abandonsSilentCells.
 	if needsRemovalCheck && (!change.AcceptsDataLoss || next.CountUsedCells() < current.CountUsedCells()) {
-		if err := checkRemovalIsSafe(current, next, nil); err != nil {
+		const advice = "bring back or replace the silent nodes, or pass --accept-data-loss if their disks are permanently lost"
+		if err := checkRemovalIsSafe(current, next, nil, advice); err != nil {
 			return noRegion, err
 		}
 	}
@@ -193,10 +194,10 @@ func checkSpareMachines(m *clustermap.Map) error {
 
 // checkRemovalIsSafe rejects the removal of a running node, which is serving and not silent, if that
 // leaves a group without the data of more than one region plus two machines.
-func checkRemovalIsSafe(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool) error {
+func checkRemovalIsSafe(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool, defaultAdvice string) error {
 	for index, group := range current.Groups {
 		var missing clustermap.SlotSet
-		removedName, advice := "", "drain the node first"
+		removedName, advice := "", defaultAdvice
 		for slotIndex, slot := range group.Slots {
 			for _, holder := range [...]clustermap.NodeIndex{slot.Node, slot.Previous} {
 				if holder == clustermap.NoNode || next.Nodes[holder].State.IsServing() && !isSilent[holder] {

@@ -57,3 +57,20 @@ func TestAcceptedDataLossRemovesOnlySilentNodesBeyondTheFaultBudget(t *testing.T
 		}
 	}
 }
+
+func TestRefusedRemovalAdvisesDrainOnlyForRunningNodes(t *testing.T) {
+	f := fleet{3, 6, 1, false}
+	current := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(f.nodeCount, 4)}).Map
+	for _, isSilent := range []bool{false, true} {
+		change := Change{IsSilent: map[clustermap.NodeIndex]bool{}}
+		for index, node := range current.Nodes {
+			if regexp.MustCompile("-[2-5]$").MatchString(node.Name) {
+				change.Remove, change.IsSilent[clustermap.NodeIndex(index)] = append(change.Remove, node.Name), isSilent
+			}
+		}
+		_, err := PlanChange(current, change)
+		if err == nil || strings.Contains(err.Error(), "drain") == isSilent || strings.Contains(err.Error(), "--accept-data-loss") != isSilent {
+			t.Errorf("isSilent=%t err=%v", isSilent, err)
+		}
+	}
+}
