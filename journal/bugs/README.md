@@ -27,6 +27,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A holder that answered other calls was hedged late](reads/answering-holder-is-hedged-late.md)
 - [The cache expired chunks that were seconds old](reads/cache-expired-new-chunks.md)
 - [The start of a view had no deadline if its first chunk was cached](reads/cached-start-had-no-deadline.md)
+- [A node under a CPU quota refused no large view](reads/cpu-quota-refused-nothing.md)
 - [A failed reload emptied the replica table](reads/emptied-replica-table.md)
 - [A fetch that outlasted the deletion log served and cached a deleted video](reads/fetch-outlasted-deletion-log.md)
 - [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
@@ -134,6 +135,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A pull forgot the gap that it had skipped](deletion/pulled-gap-was-forgotten.md)
 - [Nodes with absent volumes formed a tombstone quorum](deletion/quorum-of-absent-volumes.md)
 - [A read that had waited was answered after its video's deletion](deletion/read-answered-after-deletion.md)
+- [A refused former process served deleted videos for 30 s](deletion/refused-process-served-deleted.md)
 - [A removed node served a cached video after it had reported its removal](deletion/removed-node-served-cache-hit.md)
 - [A restart cleared the alert for overdue erasure](deletion/restart-cleared-erasure-alert.md)
 - [A restart on a full disk kept the records of deleted videos](deletion/restart-on-full-disk-kept-deleted-records.md)
@@ -190,6 +192,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## The local store
 
 - [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
+- [Deletes were refused on a disk without a free page](storage/deletes-needed-a-free-page.md)
 - [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
 - [A full disk of small videos stayed full after their deletion](storage/full-disk-never-reclaimed.md)
 - [Deletes of small videos used up the reserve, and were then refused](storage/full-disk-refused-deletes.md)
@@ -198,6 +201,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A hung disk blocked a drain, and a stalled one the rebuild on other disks](storage/index-reads-outlasted-volume.md)
 - [An intact log counted as truncated](storage/intact-log-counted-as-truncated.md)
 - [A signal could fail a volume, and a start could shrink the ballast](storage/interrupted-system-calls.md)
+- [A disk that had hung at a start took one fsync per 512 videos to return](storage/late-join-committed-each-step.md)
 - [After a crash, a hard disk stayed out of service for one seek per video](storage/late-join-reads-library.md)
 - [A loss during the start was not reported](storage/loss-during-start-dropped.md)
 - [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)
@@ -248,12 +252,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A drain waited for a full node outside the move](membership/drain-with-full-primary.md)
 - [Drained nodes that were switched off counted as a mass failure](membership/drained-nodes-blocked-mark-downs.md)
 - [Drains that never ended](membership/drains-that-never-end.md)
+- [A former process acknowledged uploads from other cells](membership/former-process-acknowledged-other-cells.md)
 - [The former process of a moved node destroyed redundancy](membership/former-process-kept-its-standing.md)
 - [A former process that regained its address counted as synced](membership/former-process-regained-address.md)
 - [The former processes of one machine admitted each other](membership/former-processes-admitted-each-other.md)
 - [A move waited for a receiver that had become full](membership/full-receiver.md)
 - [A small growth step left the old nodes full](membership/growth-left-new-nodes-empty.md)
 - [The nodes of other cells kept writing to a replaced machine](membership/idle-connection-led-to-former-process.md)
+- [Lost nodes could not be removed after a loss beyond the fault budget](membership/lost-nodes-could-not-be-removed.md)
 - [Full disks kept a node from following the map](membership/map-on-full-disks.md)
 - [A cell's merge was accepted although it could not fit](membership/merge-check-undercounted-space.md)
 - [A move ended before its new holder had saved its state](membership/move-ended-with-unsaved-state.md)
@@ -268,6 +274,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A removal ignored a lost region](membership/removal-ignored-lost-region.md)
 - [A removal relied on heartbeats instead of records](membership/removal-ignored-records.md)
 - [The planner accepted a removal that could never end](membership/removed-receiver-without-spare-machine.md)
+- [A repair waited for a receiver that stayed full (partly fixed)](membership/repair-waited-for-full-receiver.md)
+- [After a restart of a large cluster, the nodes open very many connections at once (open)](membership/restart-opens-every-connection.md)
 - [A drain never ended after its move was reversed](membership/reversed-drain-without-spare-machine.md)
 - [Slots did not return to a node whose disk had recovered](membership/slots-did-not-return.md)
 - [Rebalancing took over 100 plans](membership/slow-rebalancing.md)
@@ -283,11 +291,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A controller that dialed etcd accepted a node's certificate](controllers/etcd-dial-accepted-any-certificate.md)
 - [etcd's fatal errors were not logged, and two of its failures were permanent](controllers/etcd-failures-were-silent-or-permanent.md)
 - [A moved controller's former process kept its vote](controllers/former-controller-became-leader.md)
+- [A replaced controller's former process founded a recovery](controllers/former-controller-founded-recovery.md)
 - [A hung leader committed a failed change after a later one](controllers/late-change-overrode-later-one.md)
 - [A controller that hung during a recovery later reverted the map](controllers/late-recovery-reverted-map.md)
 - [A mark-down started the moves of a drain during a region's outage](controllers/mark-down-started-voluntary-moves.md)
 - [A controller panicked when its member was removed during a read](controllers/read-met-closed-database.md)
+- [An isolated region with most nodes recovered beside a working quorum](controllers/recovery-beside-a-working-quorum.md)
 - [A recovery soon after a power loss ended its founder](controllers/recovery-ended-its-founder.md)
+- [A refused change was reported with an unknown outcome](controllers/refused-change-reported-as-unknown.md)
 - [`remove-controller` left a minority of the controllers running](controllers/removal-left-a-minority.md)
 - [A replaced controller evicted its replacement](controllers/replaced-controller-returned.md)
 - [A controller in a restart loop blocked mark-downs and removals](controllers/restarting-controller-blocked-repair.md)
@@ -336,6 +347,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Export and import
 
 - [An export succeeded although the cluster had lost videos](export/export-missed-lost-videos.md)
+- [A wrong clock made an export restore older S3 names](export/export-moment-depended-on-clocks.md)
 - [One export of the wrong cluster blocked every import](export/export-of-another-cluster.md)
 - [An export removed tombstones](export/export-removed-tombstones.md)
 - [A failed export invalidated a complete backup](export/failed-export-invalidated-backup.md)
@@ -348,7 +360,6 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A listing failed when a slot moved](export/listing-failed-at-map-change.md)
 - [Open: a refused import can leave its video at risk](export/refused-import-stays-at-risk.md)
 - [A retried or resumed import skipped its demotion](export/retried-import-stayed-hot.md)
-- [A wrong clock made an export restore older S3 names](export/export-moment-depended-on-clocks.md)
 - [One stray file stopped an import](export/stray-file-stopped-import.md)
 - [Any 503 passed for the same cluster key](export/unavailable-passed-for-same-key.md)
 - [An export without a collection pause was complete, but lacked extents](export/unpaused-export-lacked-extents.md)
@@ -381,29 +392,37 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [HAProxy's health checks of 800 nodes](proxies/haproxy-checks-of-a-large-region.md)
 - [HAProxy held deletes on a hung node](proxies/haproxy-held-deletes-on-hung-node.md)
 - [HAProxy held uploads on a hung node](proxies/haproxy-held-uploads-on-hung-node.md)
+- [HAProxy held a write on a hung S3 gateway for 10 minutes](proxies/haproxy-held-writes-on-hung-gateway.md)
+- [Behind HAProxy, the S3 gateway reset a steady slow download](proxies/haproxy-hid-progress-of-slow-download.md)
 - [Hot reads through HAProxy wait 500 ms for a hung node](proxies/haproxy-hot-latency.md)
 - [Behind HAProxy, a browser accepted a truncated video](proxies/haproxy-http2-hid-truncation.md)
 - [Behind HAProxy, a verification outlives its client](proxies/haproxy-keeps-abandoned-verification.md)
 - [HAProxy kept an abandoned verification in an isolated region](proxies/haproxy-kept-verification-in-isolated-region.md)
 - [HAProxy repeated slow reads in a distant region](proxies/haproxy-repeated-distant-slow-reads.md)
 - [HAProxy repeated slow reads of nodes that answered everything](proxies/haproxy-repeated-slow-reads.md)
+- [HAProxy took a time from another thread for a silence of 24 days](proxies/haproxy-took-future-time-for-silence.md)
+- [An HAProxy that lacks cores forwards the reads that their clients have abandoned (open)](proxies/haproxy-without-cores-forwards-abandoned-reads.md)
 - [nginx's cache after a power loss](proxies/nginx-cache-after-power-loss.md)
 - [nginx delayed a range, and never renewed a date](proxies/nginx-cache-fill.md)
 - [A stall of 200 ms made nginx late for tens of seconds](proxies/nginx-collapsed-after-a-stall.md)
 - [nginx failed beyond 128 viewers per worker](proxies/nginx-connection-limit.md)
 - [nginx dropped the declaration of a partial upload](proxies/nginx-dropped-part-declaration.md)
 - [nginx served a manifest as its video](proxies/nginx-manifest-as-video.md)
+- [nginx no longer repeated a refused read in another region](proxies/nginx-repeated-no-refusal.md)
 - [nginx marked errors cacheable, and hid the age of a video](proxies/nginx-response-headers.md)
 - [nginx sent bytes at wrong offsets](proxies/nginx-slices.md)
 - [nginx truncated a range after a long pause](proxies/nginx-truncated-paused-range.md)
 - [nginx sent uploads to a hung node of the other region](proxies/nginx-unchecked-upload-in-other-region.md)
+- [The manual of the package and the archive had 38 dead links](proxies/packaged-manual-had-dead-links.md)
 - [Half of a video's private URLs reached another node](proxies/private-url-routed-elsewhere.md)
 - [The proxies kept using a draining node](proxies/proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies/proxies-hung-nodes.md)
 - [Behind the proxies, an abandoned upload was published](proxies/proxies-published-abandoned-upload.md)
+- [Tests of the proxies repeated their scenario until it passed](proxies/proxy-tests-repeated-until-they-passed.md)
 - [A reload of HAProxy marked failed nodes as up](proxies/reload-marked-failed-nodes-up.md)
 - [A reload of a proxy truncates paused reads](proxies/reload-truncates-paused-reads.md)
 - [The runbooks let an isolated region refill nginx's cache after a takedown](proxies/takedown-behind-isolated-nginx.md)
+- [The upgrade test had lost three checks](proxies/upgrade-test-lost-checks.md)
 
 ## The S3 gateway
 
@@ -416,11 +435,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A form stored another field as the object](s3/form-stored-another-field.md)
 - [On a full link, over half of the downloads of multipart objects were truncated](s3/full-link-truncated-downloads.md)
 - [The rotation of the CA stopped every gateway, while `/_health` said 200](s3/gateway-kept-its-old-ca.md)
+- [`key grant` failed while another key was being revoked](s3/grant-failed-beside-a-revocation.md)
 - [The guide's copy stored each video of 8 MiB or more again](s3/guide-copy-stored-bytes-again.md)
 - [The gateways' HAProxy trusted any certificate of the CA, and dropped stale reads](s3/haproxy-lacked-the-fixes-of-its-twin.md)
 - [A virtual-hosted write reached another bucket](s3/host-selected-another-bucket.md)
 - [One hung node delayed one upload by 33 to 45 s](s3/hung-node-delayed-upload-repeatedly.md)
 - [Invalid writes got `200`, and replaced data or lost their options](s3/invalid-writes-succeeded.md)
+- [A large form that ended with a bare boundary was refused](s3/large-form-needed-closing-dashes.md)
 - [A batch delete took effect and answered `500`](s3/large-response-got-500.md)
 - [Whole uploads were refused](s3/length-of-a-body-was-misjudged.md)
 - [The manual's upload lost parts, and its migration lost objects](s3/manual-truncated-uploads-and-skipped-keys.md)
@@ -449,6 +470,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Collection deleted what a database from `rebuild --until` needed](s3-index/collection-outran-rebuilt-copy.md)
 - [An acknowledged object got 404 after a PostgreSQL process had crashed](s3-index/crash-recovery-kept-identity.md)
 - [A flipped bit in the database gave wrong bytes](s3-index/damaged-row-was-served.md)
+- [A fenced batch revived the changes that `rebuild --until` had discarded](s3-index/fenced-batch-revived-discarded-changes.md)
 - [Two copies of an index of release 0.5.0 could both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)
 - [`fsck` reported a gap in a complete journal](s3-index/fsck-false-gap.md)
 - [fsck stalled the writes of a SQLite gateway](s3-index/fsck-held-sqlites-write-lock.md)
@@ -458,6 +480,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A full database disk made the writer upload journal videos without limit](s3-index/full-database-leaked-journal-videos.md)
 - [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)
 - [Maintenance followed the pool to a former primary](s3-index/maintenance-on-former-primary.md)
+- [`fsck` failed on adjacent objects with many parts, and their deletion took minutes](s3-index/pages-of-large-objects.md)
 - [A rebuild ended a pause of collection, and forgot pending collections](s3-index/rebuild-forgot-collection-state.md)
 - [After a rebuild in a cluster that refused writes, an acknowledged key stayed unreadable](s3-index/rebuild-hid-acknowledged-key.md)
 - [A failover, a second rebuild or a lost page left a rebuild's tables incomplete](s3-index/rebuild-in-many-transactions.md)
@@ -471,6 +494,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Ordinary settings of PostgreSQL made writes fail](s3-index/server-settings-blocked-writes.md)
 - [SQLite's write-ahead log grew while listings overlapped](s3-index/sqlite-log-grew.md)
 - [A standby site's gateway deleted the journal that its next import needed](s3-index/standby-checkpoint-blocked-import.md)
+- [A writer that stopped on a signal dropped the other gateways' writes](s3-index/stopping-writer-dropped-requests.md)
 - [A copy within one PostgreSQL server did not take over](s3-index/template-copy-skipped-takeover.md)
 - [Two copies of the database both acknowledged writes](s3-index/two-takeovers-succeeded.md)
 - [The rebuild of a complete export failed after a change of the writer](s3-index/until-dropped-a-parent.md)
