@@ -59,3 +59,6 @@ The expected failure is `e2e.TestHotReadsStayFastWhenRegionReturns`: with 30 nod
 A later attempt combined every remaining lever, as an upper bound: probes and background dials five times as far apart, a key exchange without ML-KEM, and no comparison after a peer's recovery.
 In that test, two alternating pairs of runs gave 448 and 2,129 ms without it, and 89 and 182 ms with it. Their windows before the return had 9 to 61 ms.
 **It still missed 50 ms, and was not kept:** it delays the repair of the returning region, and weakens the key exchange. The three changes were not measured apart.
+
+Resumption of TLS sessions was tried next, which saves the certificates' signatures but keeps the key exchange. About 2,300 of the 4,500 handshakes of a run were resumed, counted at both ends.
+Three alternating pairs of runs on a busy machine gave 1,083, 1,806 and 586 ms without it, and 454, 563 and 905 ms with it. **It was not kept:** it is far from 50 ms, and a ticket would outlive a replaced certificate.

@@ -42,7 +42,8 @@ S3 gateway: delete its object through S3 instead.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)
-	concurrency := command.Flags().IntP("concurrency", "j", defaultDeleteConcurrency, "number of simultaneous deletions")
+	concurrency := command.Flags().IntP("concurrency", "j", defaultDeleteConcurrency,
+		"most simultaneous deletions; above the default, only while their latency does not rise")
 	command.Flags().BoolVar(&flags.deletesS3Videos, "force-s3", false,
 		"also delete videos of the S3 gateway, although objects or the index may need them")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -69,21 +70,27 @@ func runDelete(command *cobra.Command, flags *clientFlags, arguments []string, c
 		return err
 	}
 	defer cluster.Close()
-	return videoBatch{
-		noun: "deletions", count: len(ids), concurrency: concurrency,
-		execute: func(ctx context.Context, index int) error { return cluster.Delete(ctx, ids[index]) },
-		printResult: func(index int, failure error) error {
-			if !flags.isJSON {
-				return nil
-			}
-			result := deleteResult{ID: ids[index], IsDeleted: failure == nil}
-			if failure != nil {
-				result.Error = failure.Error()
-			}
-			return flags.printLine(command.OutOrStdout(), result, "")
-		},
-		errorOutput: command.ErrOrStderr(),
-	}.run(command.Context())
+	batch := newDeleteBatch(len(ids), concurrency, func(ctx context.Context, index int) error { return cluster.Delete(ctx, ids[index]) })
+	batch.errorOutput = command.ErrOrStderr()
+	batch.printResult = func(index int, failure error) error {
+		if !flags.isJSON {
+			return nil
+		}
+		result := deleteResult{ID: ids[index], IsDeleted: failure == nil}
+		if failure != nil {
+			result.Error = failure.Error()
+		}
+		return flags.printLine(command.OutOrStdout(), result, "")
+	}
+	return batch.run(command.Context())
+}
+
+// newDeleteBatch returns a batch without its outputs. It exceeds defaultDeleteConcurrency only while the cluster keeps up.
+func newDeleteBatch(count, concurrency int, deleteVideo func(ctx context.Context, index int) error) videoBatch {
+	window := newRequestWindow(min(concurrency, defaultDeleteConcurrency), concurrency)
+	return videoBatch{noun: "deletions", count: count, concurrency: concurrency, execute: func(ctx context.Context, index int) error {
+		return window.runRequest(ctx, func() error { return deleteVideo(ctx, index) })
+	}}
 }
 
 // refuseS3Videos precedes the first deletion. Nodes refuse these videos too, but not before release 0.6.0.

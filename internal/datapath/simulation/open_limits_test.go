@@ -9,7 +9,8 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
-// A node that waits for cores limits repair and demotion to 128 videos a second. See journal/bugs/deletion/bulk-deletes-delay-reads.md.
+// Only the delete command limits its requests. A node that waits for cores limits repair and demotion to 128 videos a second.
+// See journal/bugs/deletion/bulk-deletes-delay-reads.md.
 func TestBulkDeletesArePacedWhileCoresAreBusy(t *testing.T) {
 	const videoCount, minDuration = 256, time.Second
 	t.Parallel()

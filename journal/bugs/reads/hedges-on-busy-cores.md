@@ -17,3 +17,8 @@ The third was a [replica that outlasted its demotion](../tiering/demote-skipped-
 
 **Test.** `chunkfetch.TestLatencyLimitFollowsFirstReplyOfAnotherNode`.
 The second resolver has [its own fix](second-resolver.md).
+
+**A longer wait for large ranges was tried, and not kept.** A range of several chunks counted on a suspect holder, and on a late or slow local one, for 100 ms.
+Eight runs of `TestCrossRegionTraffic` ran beside eight unchanged ones, on two cores that other tests kept busy. Cold reads sent spare shards in 2 runs instead of 5, and bursts in none instead of 1.
+That is too few to show a rate, and it did not end them. A stalled local holder then cost every read 100 ms, even while it was known to be stalled: 181 to 198 ms, against a limit of 130.
+`TestSlowHolderIsSkippedForItsPeriod` failed with 4 of 4 seeds. This bug and [that of a silent holder](silent-shard-holder.md) need the same margin to move in opposite directions.

@@ -28,4 +28,9 @@ A confirmation ignores its budget in an isolated region, and when a log is too s
 So the requests that the test counts are not what keeps real nodes busy, and suppressing them would pass it without a gain. A profile of ten congested nodes had no dominant part:
 writes to peers took 20%, handlers 19%, handshakes 14% and the failure detector 10%. Their logs showed thousands of record deletions a minute, so a part of that time is real work that the load has left.
 
+**Damping by peer was tried, and not kept.** A peer's first recovery acted at once, and its later ones together at the end of a minute.
+The test's requests fell from 2.3 to between 1.53 and 1.59 times the idle count, in four seeds, against a limit of 1.5.
+Two clusters of 114 nodes then ran side by side, each on one core, with 100 small uploads a second for 45 s. The core stayed full for 60 s afterwards without the damping, and for 40 s with it. Both were idle again after 100 s.
+One pair of runs cannot show so small a gain, and a peer that fails twice would wait up to a minute longer for its repair and its missed deletions.
+
 **Test.** `TestStarvedIdleNodesSendNoMoreRequests` is the expected failure. It shows the added requests; the simulation has no limit on CPU time.

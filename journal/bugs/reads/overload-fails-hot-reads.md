@@ -26,3 +26,7 @@ and 59% failed: the generator did not send 316,953, and 2 timed out. No node ref
 
 **Tests.** `TestHotReadsSurviveACPUOverload` is the expected failure.
 The budget has `admission.TestRetryBudgetAllowsABurstAndThenAShare`. [The admission controller](../../admission.md) has since kept a part of such a load in time.
+
+**A smaller share for the oldest request was tried, and not kept.** By Little's law, one turn in 32 instead of 8 leaves 3% of the requests late instead of 12%, but those then outlast the clients' timeout, and are repeated.
+`bench/goodput.sh` offered 16,000 small reads a second to twelve nodes on one core. The goodput was 3,605 unchanged and 328 with it, and neither recovered within 20 s.
+These are single runs on an overloaded machine, in which the generators lagged by 1.7 and 2.7 s. So they show no gain, but do not measure the loss.
