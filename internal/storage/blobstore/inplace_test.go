@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // unallocatableStore has one volume, on which no file can be created while isFull is set. It runs no maintenance.
@@ -277,6 +278,12 @@ func TestTombstonesInPlaceNeedTheirFormatVersion(t *testing.T) {
 		store.expectSuccess(store.Close())
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestDeleteSucceedsWithoutFreeBytesBeforeFinalization(t *testing.T) {
+	t.Parallel()
+	store := newUnallocatableStore(t, true, func(options *blobstore.Options) { options.FormatVersion = clustermap.FormatVersion2 })
+	knownbug.ExpectFailure(t, store.deleteVideo(0))
 }
 
 // A tombstone expires on a holder that is no candidate. Its drop is in the tail, and the checkpoint has the overwritten fragment.
