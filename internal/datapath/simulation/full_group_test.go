@@ -1,10 +1,15 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 func TestUploadToFullGroupIsRedrawn(t *testing.T) {
@@ -37,4 +42,43 @@ func TestUploadToFullGroupIsRedrawn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A tombstone frees nothing, and uses the space that is reserved for deletes.
+func TestRepeatedRefusalsOfAFullClusterWriteNoTombstones(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		gateway := cluster.getSpareNode(0)
+		var tombstoneWriteCount atomic.Int64
+		cluster.setInterceptor(func(current step) error {
+			if isReplicaWrite(current) {
+				return blobstore.ErrFull
+			}
+			if current.method == uint8(wire.PutTombstones) {
+				tombstoneWriteCount.Add(1)
+			}
+			return nil
+		})
+		for _, member := range cluster.listNodes() {
+			cluster.getDisk(member).LimitStagedBytes(1)
+		}
+		for seed := range uint64(60) {
+			if _, err := cluster.uploadVideo(gateway, seed, smallVideoBytes); !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) {
+				t.Fatalf("err=%v, expected a refusal", err)
+			}
+			if time.Sleep(time.Second); seed == 0 { // The first refusal tells the gateway that the disks are full.
+				tombstoneWriteCount.Store(0)
+			}
+		}
+		if count := tombstoneWriteCount.Load(); count > 0 {
+			cluster.fail(nil, "the later refusals have caused tombstoneWriteCount=%d", count)
+		}
+
+		cluster.setInterceptor(nil)
+		for _, member := range cluster.listNodes() {
+			cluster.getDisk(member).LimitStagedBytes(0)
+		}
+		_, err := cluster.uploadVideo(gateway, 60, smallVideoBytes)
+		cluster.requireSuccess(err)
+		cluster.finishScenario()
+	})
 }

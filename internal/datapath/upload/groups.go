@@ -108,6 +108,18 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 	return sampled
 }
 
+// hasFullTarget reports whether a target of drawn had no room or no working disk within fullNodeRetention.
+func (sampler *groupSampler) hasFullTarget(drawn destination) bool {
+	sampler.mutex.Lock()
+	defer sampler.mutex.Unlock()
+	for slot := range drawn.targets.All() {
+		if fullAt, wasFull := sampler.fullAt[drawn.getNode(slot)]; wasFull && time.Since(fullAt) < fullNodeRetention {
+			return true
+		}
+	}
+	return false
+}
+
 // recordFullNodes notes the nodes of failures that had no room or no working disk, and reports whether one was full.
 func (sampler *groupSampler) recordFullNodes(failures peer.Failures) (hasFullNode bool) {
 	sampler.mutex.Lock()

@@ -64,7 +64,8 @@ func (uploader *Uploader) newTransfer(drawn destination, source *chunkSource, dr
 // calls cancelTargets.
 //
 // A body of less than a chunk travels with that ID, except in an import. Nothing may remove the replica of an import,
-// so full or failed disks must refuse its body before any target seals it.
+// so full or failed disks must refuse its body before any target seals it. It is also staged for targets that were just full:
+// a refusal after the ID leaves a tombstone on every candidate, and those would use up the space that deletes need.
 func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.ID, error)) error {
 	var err error
 	if transfer.source.sizeBytes == 0 {
@@ -74,7 +75,7 @@ func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.
 		return err
 	}
 	request, budget := wire.WriteReplicaRequest{Step: wire.WriteStepSeal, UploadKey: transfer.key}, transfer.uploader.budget
-	if transfer.source.sizeBytes >= videoid.ChunkBytes || transfer.isImport {
+	if transfer.source.sizeBytes >= videoid.ChunkBytes || transfer.isImport || transfer.uploader.groups.hasFullTarget(transfer.destination) {
 		err = transfer.stageChunks(ctx)
 	} else if err = budget.acquireChunk(ctx); err == nil {
 		defer budget.retained.Release(1)
