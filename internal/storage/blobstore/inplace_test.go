@@ -286,6 +286,14 @@ func TestDeleteSucceedsWithoutFreeBytesBeforeFinalization(t *testing.T) {
 	knownbug.ExpectFailure(t, store.deleteVideo(0))
 }
 
+// With a region down, the delete of a hot video needs the candidates that have no replica.
+func TestDeleteSucceedsWithoutFreeBytesOrARecord(t *testing.T) {
+	t.Parallel()
+	store := newUnallocatableStore(t, true)
+	absent := storetest.NewRecord(len(store.videos), blobstore.KindReplica, 100)
+	knownbug.ExpectFailure(t, store.Put(createTombstones([]blobstore.Record{absent}))[0])
+}
+
 // A tombstone expires on a holder that is no candidate. Its drop is in the tail, and the checkpoint has the overwritten fragment.
 func TestDroppedTombstoneInPlaceStaysDropped(t *testing.T) {
 	t.Parallel()

@@ -26,7 +26,7 @@ In the package test, the deletes of 33-byte fragments leave 600 kB of 2 MiB free
 A power loss that tears the header makes the node catch up. The segment does not grow, so a restore of only that file is noticed by the scrubber, and only while the index is kept.
 
 **Limits.** Release 0.5.0 would miss the tombstone, so deletes need a free page until the upgrade is finalized. A copy-on-write file system cannot overwrite without space.
-A node without a record of the video still needs space, but the delete does not need that node.
+A node without a record of the video still needs space, and the delete of a hot video needs that node while a region is down. An independent test showed this: 100 of 100 such deletes failed.
 Records under a page free space only if one page is free or wholly dead. With a single free page and fragments of 33 bytes, deleting half of the videos freed nothing, and deleting all freed 0.9 MB of 3 MiB.
 With fragments of 200 to 6,000 bytes, deleting a quarter freed 56% to 108% of their bytes.
 
