@@ -143,7 +143,6 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	}
 	plan, err := placement.PlanChange(current, placement.Change{
 		FreeBytes: round.freeBytes, StoredBytes: round.storedBytes, MassFailureRegions: round.verdict.MassFailureRegions,
-		IsSilent: round.findSilentNodes(current),
 	})
 	if err != nil || plan.IsEmpty() {
 		l.idleEpoch, l.hasFullNodes, l.massFailureRegions = current.Epoch, plan.HasFullNodes, round.verdict.MassFailureRegions

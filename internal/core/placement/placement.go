@@ -5,7 +5,7 @@
 //   - Only an active node receives a slot, unless an imported group needs one that is down.
 //   - A slot has one move at a time. Its new node is replaced only if that node
 //     is down or removed, and the node that held the data stays listed. A move
-//     to a node that is out of space, or has not started while a region is silent, may be reversed.
+//     to a node that is out of space may be reversed.
 //     A receiver that is out of space may pass on a slot whose source has failed.
 //   - A move from a serving node starts on a replica candidate only while no
 //     other candidate of that group and region is moving, so that a group's
@@ -72,7 +72,6 @@ type Change struct {
 	// AcceptsDataLoss permits the removal of silent nodes beyond the fault budget, and of a whole cell in which no node runs.
 	AcceptsDataLoss bool
 	// MassFailureRegions, unless it is empty, restricts the moves to the slots of down or removed nodes of the other regions.
-	// If a whole region is silent, candidate slots also return from nodes that have not started.
 	MassFailureRegions []string
 }
 
@@ -178,7 +177,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		return Plan{}, err
 	}
 	recreateAbandonedGroups(current, next)
-	plan, lacksRegion := Plan{Map: next}, hasSilentRegion(current, change)
+	plan := Plan{Map: next}
 	for _, pool := range buildPools(next) {
 		if pool.region == rebuiltRegion {
 			pool.fillGroups(pool.groups)
@@ -188,9 +187,6 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		plan.HasFullNodes = plan.HasFullNodes || pool.hasMoveInProgress() ||
 			slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
 		if len(change.MassFailureRegions) > 0 {
-			if lacksRegion {
-				pool.reverseMovesToUnstartedNodes(current, change.IsSilent)
-			}
 			if !slices.Contains(change.MassFailureRegions, next.Regions[pool.region]) {
 				plan.DeferredMoveCount += pool.evacuateNodes(false)
 			}

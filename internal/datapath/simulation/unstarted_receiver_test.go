@@ -35,24 +35,10 @@ func simulateUnstartedReceiver(t *testing.T, scenario func(cluster *cluster, gat
 	})
 }
 
-// No controller reacts, as during a cut of one link. See journal/bugs/membership/unstarted-node-takes-candidate-slots.md.
+// See journal/bugs/membership/unstarted-node-takes-candidate-slots.md.
 func TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts(t *testing.T) {
 	simulateUnstartedReceiver(t, func(cluster *cluster, gateway *node, subject *video) {
 		knownbug.ExpectFailure(t, cluster.deleteVideo(gateway, subject))
-	})
-}
-
-func TestWritesResumeWithRegionDownOnceSlotsReturnFromAnUnstartedNode(t *testing.T) {
-	simulateUnstartedReceiver(t, func(cluster *cluster, gateway *node, subject *video) {
-		change := placement.Change{MassFailureRegions: []string{cluster.getMap().Regions[2]}, IsSilent: map[clustermap.NodeIndex]bool{}}
-		for _, member := range cluster.selectNodes(func(member *node) bool { return member.process == nil }) {
-			change.IsSilent[member.index] = true
-		}
-		cluster.requireSuccess(cluster.changeMap(change))
-		time.Sleep(5 * time.Second)
-		cluster.requireSuccess(cluster.readVideo(gateway, subject))
-		cluster.requireSuccess(cluster.deleteVideo(gateway, subject))
-		cluster.finishScenario()
 	})
 }
 

@@ -8,12 +8,14 @@
 But the plan that adds new groups is the only one that can tell them from those with data. When the rebalancing may take either, [a small growth leaves the old nodes full](growth-left-new-nodes-empty.md) again:
 from 10 to 18 nodes per region, one kept 87 slots with data instead of 60. `cluster add` also no longer showed how much would move, and the status had no moves for a moment after the node's start.
 
-**Fixed in part: the slots return.** While no node of a region sends heartbeats, the leader reverses the candidate moves to silent nodes that have completed no move or await their registration.
-A mark-down does the same, but only after `repair.delay`, and not at all if the unstarted nodes make a mass failure. An ordinary growth is unaffected, because the rule needs a whole silent region.
-A slot stays if its group has no read quorum, because the previous holder could then not synchronize it again, whereas a start of the receiver makes it count.
-On 12 nodes, 52 of 60 deletes failed 15 s after the loss of a region, and now none. The moves start again when the region returns, and may then take new groups instead of those with data, as after a mark-down.
+**Tried and reverted: the slots return.** While no node of a region sent heartbeats, the leader reversed the candidate moves to silent nodes that had completed no move, as a mark-down does after `repair.delay`.
+On 12 nodes, 52 of 60 deletes had failed 15 s after the loss of a region, and then none did. An independent test found three faults:
 
-**Still open** for the seconds until the controllers notice the loss, while only a link between two regions is cut, and without a quorum of the controllers.
+- The restart of one controller silences its region for a moment, so the rule also fired in an ordinary growth.
+- An unstarted node stays listed as the previous holder of a reversed slot, and then no longer looks unstarted. In the next outage, 9 to 18 of 40 deletes failed again.
+- The planner panicked on a new group of an unregistered node.
+
+It also did nothing for a cut link, and the previous holder lost its claim to be synced until it had pulled from a quorum.
 
 **Reads, listings and demotions too.** A later test of client histories showed that a read quorum also needs a moving slot's receiver. With two unstarted nodes in a group, a region and one machine
 that fail together exceed it: listings fail, and after a restart of the survivors 37 of 200 videos got `503`. Demotions fail without any fault. No record is lost.
@@ -21,5 +23,4 @@ The previous holder cannot count alone, because nothing tells a receiver that ha
 
 **Left to try.** Give the planner the size of each group. Or let a previous holder acknowledge for an unregistered receiver, and make the registration a new version of the group.
 
-**Tests.** `TestCandidateSlotsReturnFromUnstartedNodesOnlyWhileARegionIsSilent` and `TestWritesResumeWithRegionDownOnceSlotsReturnFromAnUnstartedNode`.
-`TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts` and `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts` are the expected failures.
+**Tests.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts` and `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts` are the expected failures.
