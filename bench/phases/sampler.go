@@ -1,0 +1,145 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+)
+
+const (
+	scrapeTimeout     = 3 * time.Second
+	scrapeConcurrency = 16
+	ticksPerSecond    = 100 // USER_HZ, the unit of /proc/PID/stat
+)
+
+// sampler records the kernel's accounts and the metrics of each node's first process in a phase.
+type sampler struct {
+	options
+	httpClient  *http.Client
+	coreSamples []sample
+
+	mutex           sync.Mutex
+	nodeSamples     map[string][]sample
+	processIDByName map[string]int
+	nodeProcessIDs  map[int]bool
+}
+
+func newSampler(parsed options) *sampler {
+	return &sampler{
+		options: parsed, httpClient: &http.Client{Transport: &http.Transport{DisableCompression: true}},
+		nodeSamples: map[string][]sample{}, processIDByName: map[string]int{}, nodeProcessIDs: map[int]bool{},
+	}
+}
+
+// sampleDuring samples before, during and after runCommand.
+func (s *sampler) sampleDuring(ctx context.Context, runCommand func() error) (startTime time.Time, err error) {
+	s.sampleCluster(ctx, false)
+	loopContext, stopLoop := context.WithCancel(ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for wait.Sleep(loopContext, s.interval) {
+			s.sampleCluster(ctx, false)
+		}
+	})
+	startTime, err = time.Now(), runCommand()
+	stopLoop()
+	loop.Wait()
+	s.sampleCluster(ctx, true)
+	return startTime, err
+}
+
+// sampleCluster omits what does not answer: a cluster that is starting has no state, and a killed node no process.
+func (s *sampler) sampleCluster(ctx context.Context, isFinal bool) {
+	if cores, err := readCoreCounters(s.cores); err == nil {
+		s.coreSamples = append(s.coreSamples, sample{time: time.Now(), counters: cores})
+	}
+	state, _ := devcluster.ReadState(s.directory)
+	var group errgroup.Group
+	group.SetLimit(scrapeConcurrency)
+	for _, node := range state.Nodes {
+		if s.processIDByName[node.Name] == 0 {
+			s.processIDByName[node.Name] = node.PID
+		}
+		if node.PID == 0 || node.PID != s.processIDByName[node.Name] {
+			continue
+		}
+		s.nodeProcessIDs[node.PID] = true
+		group.Go(func() error {
+			values, err := s.readNodeCounters(ctx, node)
+			if err == nil {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.nodeSamples[node.Name] = append(s.nodeSamples[node.Name], sample{time.Now(), values, isFinal})
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No goroutine returns an error.
+}
+
+func (s *sampler) readNodeCounters(ctx context.Context, node devcluster.NodeState) (values counters, err error) {
+	metrics, err := httputil.Send(ctx, httputil.Request{
+		Client: s.httpClient, Method: http.MethodGet, Endpoint: node.AdminURL, Path: "/metrics", Timeout: scrapeTimeout,
+	})
+	if err != nil {
+		return values, err
+	}
+	values[workUnits] = sumSeries(metrics, s.progressSeries)
+	values[diskSeconds] = sumSeries(metrics, "coralreel_storage_sync_seconds_sum")
+	process, err := procfs.NewProc(node.PID)
+	if err != nil {
+		return values, err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return values, err
+	}
+	values[userSeconds], values[systemSeconds] = float64(stat.UTime)/ticksPerSecond, float64(stat.STime)/ticksPerSecond
+	threads, err := procfs.AllThreads(node.PID)
+	for _, thread := range threads {
+		schedstat, _ := thread.Schedstat() // It is zero for a thread that has just ended.
+		values[runQueueSeconds] += time.Duration(schedstat.WaitingNanoseconds).Seconds()
+	}
+	return values, err
+}
+
+// sumSeries adds the values of the lines of a Prometheus text exposition that start with prefix.
+func sumSeries(metrics []byte, prefix string) (sum float64) {
+	for line := range bytes.Lines(metrics) {
+		if bytes.HasPrefix(line, []byte(prefix)) {
+			fields := strings.Fields(string(line))
+			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64) // The exposition has no timestamps.
+			sum += value
+		}
+	}
+	return sum
+}
+
+func readCoreCounters(cores []int) (values counters, err error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return values, err
+	}
+	stat, err := filesystem.Stat()
+	for _, core := range cores {
+		times := stat.CPU[int64(core)]
+		busySeconds := times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
+		values[coreBusySeconds] += busySeconds
+		values[coreStolenSeconds] += times.Steal
+		values[coreSeconds] += busySeconds + times.Steal + times.Idle + times.Iowait
+	}
+	return values, err
+}
