@@ -6,7 +6,7 @@
 #     mix       the standard mix, with a node killed after 10 s
 #     healthy   the standard mix
 #     cold      only cold reads
-#     viral     one cold video, which has the whole rate at once
+#     viral     the largest reserve video, which is cold and has the whole rate at once
 #     outage    the mix in two regions, with the third killed; then that region's return
 #     verify    reads the whole library back, and takes no rate
 #   SERVER_CORES=0-15    the cores of the nodes and controllers
@@ -15,7 +15,7 @@
 #   GENERATORS=3         the number of generator processes
 #   COLD_VIDEOS=N        default 120000 small videos, or 600 of real size
 #   CACHE_BYTES=SIZE     default 48MiB for small videos, or 384MiB
-#   INTERVAL=1s          the time between samples of the reads; SETUP_INTERVAL=500ms is that of other phases
+#   INTERVAL=1s          the time between samples of the reads; SETUP_INTERVAL=250ms is that of other phases
 #   LEAD_SECONDS=3       the time in which the generators open their connections
 #   BASE_PORT=0          the cluster's first port
 #   TMPDIR=PATH          where the cluster is stored; real size needs 40 GB
@@ -28,7 +28,7 @@ fi
 PATH=$(realpath "$1"):$PATH
 export size=$2 generator_count=${GENERATORS:-3} lead_seconds=${LEAD_SECONDS:-3}
 shift 2
-server_cores=${SERVER_CORES:-0-15} client_cores=${CLIENT_CORES:-16-31} setup_interval=${SETUP_INTERVAL:-500ms}
+server_cores=${SERVER_CORES:-0-15} client_cores=${CLIENT_CORES:-16-31} setup_interval=${SETUP_INTERVAL:-250ms}
 if [[ $size == small ]]; then
 	cache_bytes=${CACHE_BYTES:-48MiB} library_flags=(--reserve-videos 3000 --cold-videos "${COLD_VIDEOS:-120000}")
 else
@@ -88,7 +88,7 @@ for step in "$@"; do
 	mix) measure_reads '--fault kill' ;;
 	healthy) measure_reads '' ;;
 	cold) measure_reads '' --workload cold ;;
-	viral) measure_reads '' --workload viral --viral-ramp 0s ;;
+	viral) measure_reads '' --workload viral --viral-ramp 0s --viral-largest ;;
 	outage)
 		coralreel dev kill west >/dev/null
 		measure_reads '' --region east,central

@@ -23,7 +23,7 @@ import (
 type options struct {
 	directory, name, progressSeries string
 	coreList                        string
-	cores                           []int
+	serverCores, clientCores        []int
 	interval                        time.Duration
 	hasBenchResult                  bool
 	commandLine                     []string
@@ -44,7 +44,10 @@ func parseOptions(arguments []string) (parsed options, err error) {
 	if parsed.directory == "" || parsed.progressSeries == "" || parsed.interval <= 0 || len(parsed.commandLine) == 0 {
 		return parsed, errors.New("expected --dir, --progress, --cores, a positive --interval, and then a command")
 	}
-	parsed.cores, err = affinity.ParseCores(parsed.coreList)
+	if parsed.serverCores, err = affinity.ParseCores(parsed.coreList); err != nil {
+		return parsed, err
+	}
+	parsed.clientCores, err = affinity.GetCores(os.Getpid())
 	return parsed, err
 }
 
@@ -91,8 +94,9 @@ func measurePhase(ctx context.Context, parsed options) error {
 		return err
 	}
 	cores := measureIncrease(sampler.coreSamples, startTime, cutoffTime)
-	fmt.Printf("%s %.1fs %s\n cores busy=%.0f%% steal=%.1f%% %s\n", parsed.name, elapsed.Seconds(), summary,
-		100*cores[coreBusySeconds]/cores[coreSeconds], 100*cores[coreStolenSeconds]/cores[coreSeconds], formatShares(shares))
+	getBusyPercent := func(index int) float64 { return 100 - 100*cores[index]/summary.finishP90.Seconds() }
+	fmt.Printf("%s %.1fs %s\n busy=%.0f%% clients=%.0f%% %s\n", parsed.name, elapsed.Seconds(), summary,
+		getBusyPercent(serverIdleSeconds), getBusyPercent(clientIdleSeconds), formatShares(shares))
 	if parsed.hasBenchResult {
 		fmt.Print(formatRequests(&result))
 	}

@@ -63,7 +63,7 @@ func (s *sampler) sampleDuring(ctx context.Context, runCommand func() error) (st
 
 // sampleCluster omits what does not answer: a cluster that is starting has no state, and a killed node no process.
 func (s *sampler) sampleCluster(ctx context.Context, isFinal bool) {
-	if cores, err := readCoreCounters(s.cores); err == nil {
+	if cores, err := s.readCoreCounters(); err == nil {
 		s.coreSamples = append(s.coreSamples, sample{time: time.Now(), counters: cores})
 	}
 	state, _ := devcluster.ReadState(s.directory)
@@ -128,18 +128,18 @@ func sumSeries(metrics []byte, prefix string) (sum float64) {
 	return sum
 }
 
-func readCoreCounters(cores []int) (values counters, err error) {
+// readCoreCounters reads idle times, which a tickless kernel measures exactly. It only samples the busy times.
+func (s *sampler) readCoreCounters() (values counters, err error) {
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return values, err
 	}
 	stat, err := filesystem.Stat()
-	for _, core := range cores {
-		times := stat.CPU[int64(core)]
-		busySeconds := times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
-		values[coreBusySeconds] += busySeconds
-		values[coreStolenSeconds] += times.Steal
-		values[coreSeconds] += busySeconds + times.Steal + times.Idle + times.Iowait
+	for index, cores := range map[int][]int{serverIdleSeconds: s.serverCores, clientIdleSeconds: s.clientCores} {
+		for _, core := range cores {
+			times := stat.CPU[int64(core)]
+			values[index] += (times.Idle + times.Iowait) / float64(len(cores))
+		}
 	}
 	return values, err
 }

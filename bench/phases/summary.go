@@ -10,16 +10,15 @@ import (
 	"time"
 )
 
-// The indexes of counters. The last three belong to a set of cores, and the others to a node.
+// The indexes of counters. The last two are means over a set of cores, and the others belong to a node.
 const (
 	workUnits = iota // the value of --progress
 	userSeconds
 	systemSeconds
 	runQueueSeconds // summed over the threads
 	diskSeconds     // in fdatasync, summed over the volumes
-	coreSeconds
-	coreBusySeconds
-	coreStolenSeconds
+	serverIdleSeconds
+	clientIdleSeconds
 	counterCount
 )
 
