@@ -39,6 +39,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Sockets on event loops: what was built, and what it gains](sockets-on-loops.md)
 - [The cost of a hit: batches, prefetching and the queues of the cache](cost-of-a-hit.md)
 - [The peak of the small mix, and what remains above the floor](small-mix-peak.md)
+- [Where the time goes: each phase beside its limit, and what stands in the way](where-the-time-goes.md)
 - [The owner names the resolver, without a vote](owner-names-the-resolver.md)
 - [One state machine for every fetch](fetch-machine.md)
 - [The peers' side of a read: fewer messages and hand-offs](peer-side-of-reads.md)
