@@ -42,5 +42,5 @@ so a node now pings its cell before it acknowledges for another cell. [It also s
 - A server whose map predates a move accepts the former process until it has the new map.
 - A former node that reaches nobody serves what an isolated node serves.
 - A former node that finds itself at its address never sees its replacement. If it regains the address, [its peers tell it](bugs/membership/former-process-regained-address.md).
-- The pings ask three peers, and two admissions suffice. Former processes on three machines of one region and cell, which return together, can therefore admit each other.
+- Two admissions from different machines suffice. Former processes on three machines of one cell, which return together, can therefore admit each other.
 - A caller in the node's own cell needs no ping, because the replacement calls it. One that was itself cut off for that whole time can reach the former process until that call arrives.

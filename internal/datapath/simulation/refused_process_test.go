@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -108,6 +109,30 @@ func TestOneRefusingPeerBlocksNoWriteOfAnotherCell(t *testing.T) {
 		})
 		for _, write := range listQuorumWrites(cluster, gateway, subject) {
 			cluster.requireSuccess(write())
+		}
+	})
+}
+
+// The paused machines follow that of a candidate, so they have the first peers that it pings.
+func TestPausedVerifiersDelayNoRequestOfAnotherCell(t *testing.T) {
+	settings := getScenarioSettings()
+	settings.nodesPerMachine = 3
+	simulateCallerOfOtherCell(t, settings, func(cluster *cluster, gateway *node, subject *video) {
+		target := cluster.getHolder(0)
+		local := cluster.selectNodes(func(member *node) bool {
+			return member.region == 0 && cluster.currentMap.Nodes[member.index].Cell == 0
+		})
+		position, pausedMachines := slices.Index(local, target), map[int]bool{}
+		for _, member := range slices.Concat(local[position:], local[:position]) {
+			if member.machine != target.machine && (pausedMachines[member.machine] || len(pausedMachines) < 2) {
+				pausedMachines[member.machine] = true
+				defer cluster.pauseNode(member)()
+			}
+		}
+		view, startedAt := cluster.getProcess(gateway).dataPath.Network.GetView(), time.Now()
+		_, err := peer.Call(cluster.ctx, view, target.index, wire.ReadTombstones, &wire.IDList{IDs: []videoid.ID{subject.id}}, peer.Options{Timeout: time.Minute})
+		if elapsed := time.Since(startedAt); err != nil || elapsed > 500*time.Millisecond {
+			cluster.fail(nil, "the lookup has ended with err=%v after elapsed=%v", err, elapsed)
 		}
 	})
 }

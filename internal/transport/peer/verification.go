@@ -23,9 +23,12 @@ const (
 	verificationValidity = 250 * time.Millisecond
 	// verificationTimeout exceeds the time after which the transport fails the calls to a silent peer.
 	verificationTimeout = 10 * time.Second
-	// Of maxVerifierCount pinged peers, requiredAdmissionCount outweigh one that has an outdated DNS entry.
-	maxVerifierCount       = 3
-	requiredAdmissionCount = 2
+	// decisiveAnswerCount equal answers end a verification. They outweigh one peer that has an outdated DNS entry.
+	decisiveAnswerCount = 2
+	// Until then, verifierBatchCount more peers are pinged per verifierHedgeInterval, up to maxVerifierCount.
+	verifierBatchCount    = 3
+	verifierHedgeInterval = 100 * time.Millisecond
+	maxVerifierCount      = 9
 )
 
 var errUnverified = errors.New("the peers of its cell do not confirm that this process is the one at the node's address")
@@ -73,43 +76,59 @@ func (network *Network) verifyAddressFor(request rpc.Incoming) error {
 	}
 }
 
-// pingVerifiers succeeds once requiredAdmissionCount peers have answered, or if at least one has and none has refused.
+// pingVerifiers succeeds at decisiveAnswerCount admissions, or if every ping has ended with at least one and no refusal.
 func (network *Network) pingVerifiers() error {
 	view := network.GetView()
-	requests := BuildRequests(view.selectVerifiers(), &wire.PingRequest{})
-	var admissionCount, refusalCount int
-	for reply := range Broadcast(network.ctx, view, wire.Ping, requests, Options{Timeout: verificationTimeout, WaitsUntilDown: true}) {
-		if errors.Is(reply.Err, rpc.ErrRefused) {
-			refusalCount++
-		} else if reply.Err == nil {
-			admissionCount++
+	verifiers := view.selectVerifiers()
+	outcomes, unsent := make(chan error, len(verifiers)), verifiers
+	sendBatch := func() {
+		batchCount := min(len(unsent), verifierBatchCount)
+		for _, node := range unsent[:batchCount] {
+			Start(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: verificationTimeout}, func(_ *wire.PingResponse, err error) { outcomes <- err })
 		}
-		if admissionCount == requiredAdmissionCount {
-			return nil
+		unsent = unsent[batchCount:]
+	}
+	sendBatch()
+	hedges := time.NewTicker(verifierHedgeInterval)
+	defer hedges.Stop()
+	var endedCount, admissionCount, refusalCount int
+	for endedCount < len(verifiers) && max(admissionCount, refusalCount) < decisiveAnswerCount {
+		select {
+		case <-hedges.C:
+			sendBatch()
+		case err := <-outcomes:
+			endedCount++
+			if errors.Is(err, rpc.ErrRefused) {
+				refusalCount++
+			} else if err == nil {
+				admissionCount++
+			}
+		case <-network.ctx.Done():
+			return network.ctx.Err()
 		}
 	}
-	if admissionCount > 0 && refusalCount == 0 {
+	if admissionCount == decisiveAnswerCount || admissionCount > 0 && refusalCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: peerCount=%d admissionCount=%d refusalCount=%d", errUnverified, len(requests), admissionCount, refusalCount)
+	return fmt.Errorf("%w: peerCount=%d admissionCount=%d refusalCount=%d", errUnverified, len(verifiers), admissionCount, refusalCount)
 }
 
-// selectVerifiers prefers responsive peers, and then local ones. It omits this machine, whose processes are replaced together.
-func (view View) selectVerifiers() []clustermap.NodeIndex {
-	var responsive, unresponsive []clustermap.NodeIndex
-	for offset := range clustermap.RegionCount {
-		peers := view.GetCellPeers((view.Region + offset) % clustermap.RegionCount)
-		firstIndex, _ := slices.BinarySearch(peers, view.Self) // Each node starts with its successor, which spreads the pings.
-		for _, node := range slices.Concat(peers[firstIndex:], peers[:firstIndex]) {
-			switch {
-			case view.Nodes[node].Machine == view.Nodes[view.Self].Machine:
-			case view.IsResponsive(node):
-				responsive = append(responsive, node)
-			default:
-				unresponsive = append(unresponsive, node)
+// selectVerifiers prefers responsive peers, and then local ones. The processes of a machine hang and are replaced together,
+// so it returns one node of each, and none of this machine.
+func (view View) selectVerifiers() (verifiers []clustermap.NodeIndex) {
+	isMachineUsed := map[int]bool{view.Nodes[view.Self].Machine: true}
+	for _, isResponsive := range []bool{true, false} {
+		for offset := range clustermap.RegionCount {
+			peers := view.GetCellPeers((view.Region + offset) % clustermap.RegionCount)
+			firstIndex, _ := slices.BinarySearch(peers, view.Self) // Each node starts with its successor, which spreads the pings.
+			for _, node := range slices.Concat(peers[firstIndex:], peers[:firstIndex]) {
+				machine := view.Nodes[node].Machine
+				if len(verifiers) < maxVerifierCount && !isMachineUsed[machine] && view.IsResponsive(node) == isResponsive {
+					isMachineUsed[machine] = true
+					verifiers = append(verifiers, node)
+				}
 			}
 		}
 	}
-	verifiers := append(responsive, unresponsive...)
-	return verifiers[:min(len(verifiers), maxVerifierCount)]
+	return verifiers
 }

@@ -26,8 +26,9 @@ func (peer healthPeer) GetHealth() health.State { return peer.state }
 func TestVerifiersAreResponsiveNodesOfOtherMachines(t *testing.T) {
 	current := placementtest.CreateMap(t, 3, 5).Clone()
 	current.Nodes[2].Machine = current.Nodes[1].Machine
+	current.Nodes[6].Machine = current.Nodes[5].Machine
 	view := NewNetwork(t.Context(), 1, nil, healthDirectory{"east-3": health.Down}).newView(current)
-	if actual, expected := view.selectVerifiers(), []clustermap.NodeIndex{4, 0, 5}; !slices.Equal(actual, expected) {
+	if actual, expected := view.selectVerifiers(), []clustermap.NodeIndex{4, 0, 5, 7, 8, 9, 10, 11, 12}; !slices.Equal(actual, expected) {
 		t.Errorf("verifiers=%v, expected %v", actual, expected)
 	}
 }

@@ -9,6 +9,9 @@ or after a pause of 20 s. If no peer remembered the replacement, it ended them o
 **Fix.** A request from another cell whose answer counts toward a quorum waits for a verification that began at most 250 ms before it arrived. That pings three nodes of the cell on other machines,
 and needs two answers, or one and no refusal. It covers uploads, tombstones, pins, lookups and listings, whatever the length of the hang or the cut, and needs no controller.
 
+**That fix caused a delay.** An independent test hung two machines of three nodes each. The three pinged nodes were all on one of them, so a healthy node answered no lookup of another cell for 3 s, and 10 of 400 failed.
+Each pinged node is now on another machine, and three more follow every 100 ms, up to nine, until two have admitted or refused the process.
+
 **Not chosen.**
 
 | Option | Reason |
@@ -19,4 +22,4 @@ and needs two answers, or one and no refusal. It covers uploads, tombstones, pin
 
 **Cost.** On the write path between cells, one local round trip and three pings per 250 ms and target. With fewer than two responsive peers in its region, a target waits for another region. Writes inside a cell have one more lookup in the map.
 
-**Tests.** `TestFormerProcessAcknowledgesNoWriteOfAnotherCell`, `TestOneRefusingPeerBlocksNoWriteOfAnotherCell`, `TestVerifiersAreResponsiveNodesOfOtherMachines`.
+**Tests.** `TestFormerProcessAcknowledgesNoWriteOfAnotherCell`, `TestOneRefusingPeerBlocksNoWriteOfAnotherCell`, `TestPausedVerifiersDelayNoRequestOfAnotherCell`, `TestVerifiersAreResponsiveNodesOfOtherMachines`.
