@@ -101,6 +101,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A slow upload excluded a disk whose stall had ended](uploads/recovered-disk-stayed-excluded.md)
 - [A refusal after a cut took up to 5.5 s](uploads/refusal-waited-for-reconnection.md)
 - [An upload was refused although no node had its tombstone](uploads/refusal-without-tombstone.md)
+- [Refused uploads used up the reserve of full disks](uploads/refusals-used-the-reserve.md)
 - [A refused or abandoned upload stayed published](uploads/refused-upload-stayed-published.md)
 - [A restarted upload avoided nodes whose disks had recovered](uploads/restart-avoided-recovered-nodes.md)
 - [An upload that restarted twice stalled](uploads/second-restart-stalled-upload.md)
