@@ -50,8 +50,9 @@ type leader struct {
 	idleEpoch clustermap.Epoch
 	// hasFullNodes is that of the plan at idleEpoch.
 	hasFullNodes bool
-	// massFailureRegions are those of the plan at idleEpoch.
+	// massFailureRegions and isSilent are those of the plan at idleEpoch.
 	massFailureRegions      []string
+	isSilent                map[clustermap.NodeIndex]bool
 	lastBatchAt             time.Time
 	gatewayMeter            placement.GatewayMeter
 	gatewayWeightsChangedAt time.Time
@@ -119,6 +120,7 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	}
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
 		change.FreeBytes, change.StoredBytes, change.MassFailureRegions = round.freeBytes, round.storedBytes, round.verdict.MassFailureRegions
+		change.IsSilent = round.findSilentNodes(current)
 		plan, err := placement.PlanChange(current, change)
 		if err == nil {
 			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
@@ -137,15 +139,17 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 			return next, nil
 		}
 	}
-	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports()
+	isSilent := round.findSilentNodes(current)
+	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports() || !maps.Equal(l.isSilent, isSilent)
 	if !mayStartMoves && slices.Equal(l.massFailureRegions, round.verdict.MassFailureRegions) {
 		return nil, nil
 	}
 	plan, err := placement.PlanChange(current, placement.Change{
-		FreeBytes: round.freeBytes, StoredBytes: round.storedBytes, MassFailureRegions: round.verdict.MassFailureRegions,
+		FreeBytes: round.freeBytes, StoredBytes: round.storedBytes, MassFailureRegions: round.verdict.MassFailureRegions, IsSilent: isSilent,
 	})
 	if err != nil || plan.IsEmpty() {
 		l.idleEpoch, l.hasFullNodes, l.massFailureRegions = current.Epoch, plan.HasFullNodes, round.verdict.MassFailureRegions
+		l.isSilent = isSilent
 		return nil, err
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))

@@ -61,7 +61,7 @@ func (p *pool) hasDownCandidateReceiver(slot clustermap.Slot, position int, prev
 func (p *pool) chooseReceiver(group uint32, position int) *member {
 	slots := p.getSlots(group)
 	slot := slots[position]
-	if p.m.Nodes[slot.Node].State.IsServing() && !canStartVoluntaryMove(slots, position) {
+	if p.m.Nodes[slot.Node].State.IsServing() && !p.canStartVoluntaryMove(group, position) {
 		return nil
 	}
 	// Either holder may have a last replica, so both stay listed until another candidate ends the move.

@@ -10,6 +10,8 @@
 //   - A move from a serving node starts on a replica candidate only while no
 //     other candidate of that group and region is moving, so that a group's
 //     unsynced candidates stay within the fault budget.
+//   - In a group that lacks more candidates than the fault budget, no move from a
+//     running node starts while a silent node of that region holds a slot.
 //   - A move that cannot start now is deferred. The planner keeps no state: an
 //     empty Change derives the remaining moves from the map.
 package placement
@@ -183,6 +185,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			pool.fillGroups(pool.groups)
 			continue
 		}
+		pool.isSilent = change.IsSilent
 		pool.markFullMembers(change)
 		plan.HasFullNodes = plan.HasFullNodes || pool.hasMoveInProgress() ||
 			slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
@@ -200,6 +203,11 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 	}
 	if next.UploadWidth != current.UploadWidth {
 		if err := checkNewGroupsAreUsable(next, len(current.Groups), change.IsSilent); err != nil {
+			return Plan{}, err
+		}
+	}
+	if change.AcceptsDataLoss {
+		if err := checkRemovalUnblocksGroups(current, next); err != nil {
 			return Plan{}, err
 		}
 	}

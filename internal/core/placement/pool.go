@@ -61,6 +61,8 @@ type pool struct {
 	spreadsNewGroups bool
 	// isNodeFull is the test of markFullMembers, which also applies to a draining node.
 	isNodeFull func(clustermap.NodeIndex) bool
+	// isSilent is Change.IsSilent.
+	isSilent map[clustermap.NodeIndex]bool
 }
 
 func buildPools(m *clustermap.Map) (pools []*pool) {
@@ -199,11 +201,12 @@ func (p *pool) canReceive(slots []clustermap.Slot, position int, receiver *membe
 }
 
 // canStartVoluntaryMove reports whether position may leave a serving node now.
-func canStartVoluntaryMove(slots []clustermap.Slot, position int) bool {
-	if position < clustermap.CandidateCount {
-		return !hasMove(slots[:clustermap.CandidateCount])
+func (p *pool) canStartVoluntaryMove(group uint32, position int) bool {
+	slots := p.getSlots(group)
+	if slots[position].Previous != clustermap.NoNode || position < clustermap.CandidateCount && hasMove(slots[:clustermap.CandidateCount]) {
+		return false
 	}
-	return slots[position].Previous == clustermap.NoNode
+	return p.isSilent[slots[position].Node] || !p.reservesSpareMachines(group)
 }
 
 func hasMove(slots []clustermap.Slot) bool {

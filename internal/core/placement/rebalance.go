@@ -182,7 +182,7 @@ func (r *rebalancer) moveRandomSlot(source, receiver *member, role int) bool {
 		address := addresses[(offset+index)%len(addresses)]
 		slots := r.getSlots(address.group)
 		if slots[address.position].Node == source.node &&
-			canStartVoluntaryMove(slots, address.position) && r.canReceive(slots, address.position, receiver) {
+			r.canStartVoluntaryMove(address.group, address.position) && r.canReceive(slots, address.position, receiver) {
 			r.assignSlot(address.group, address.position, receiver)
 			return true
 		}
