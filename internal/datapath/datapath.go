@@ -280,7 +280,7 @@ func (node *Node) announceReplayedTombstones() {
 // storeAnnouncedTombstones persists the deletions that concern this node. Repair covers a failure.
 func (node *Node) storeAnnouncedTombstones(ids []videoid.ID) {
 	view := node.Network.GetView()
-	node.Local.PutTombstones(slices.DeleteFunc(ids, func(id videoid.ID) bool {
+	node.Local.PutAnnouncedTombstones(slices.DeleteFunc(ids, func(id videoid.ID) bool {
 		if view.HoldsSlotIn(id.GetGroup(), view.GetAllSlots(id.GetGroup())) {
 			return false
 		}

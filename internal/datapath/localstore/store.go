@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -61,6 +62,7 @@ type Store struct {
 	leases   *leaseTable
 	drops    *dropFence
 
+	tombstoneWrites *semaphore.Weighted
 	fragmentIndexes fragmentIndexTable
 	runningDrops    sync.Map // The lease of each drop in progress, by a pointer to its keys.
 	runningWrites   sync.Map // The ID of each WriteUnlessCommitted in progress, by a channel that its end closes.
@@ -75,6 +77,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable(options.Clock)}
 	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
+	local.tombstoneWrites = semaphore.NewWeighted(maxTombstoneWriteCount)
 	local.lostAt.Store(new(time.Now()))
 	local.retryLog.Interval = time.Minute
 	var err error

@@ -76,6 +76,15 @@ func (local *Store) PutTombstones(ids []videoid.ID) []error {
 	return errs
 }
 
+// PutAnnouncedTombstones is PutTombstones for callers whose number is unbounded. After tombstoneQueueTimeout it only
+// hides the videos, and RetryFailedUpdates evicts their records.
+func (local *Store) PutAnnouncedTombstones(ids []videoid.ID) {
+	if len(ids) > 0 && local.runTombstoneWrite(func() { local.PutTombstones(ids) }) != nil {
+		liveIDs, _ := local.hideVideos(ids)
+		local.OnDeletion(liveIDs) // Caches may have got these videos from this node since the first announcement.
+	}
+}
+
 // ApplyPulledTombstones is PutTombstones for a synchronization, and returns nil if that may make the videos' group ready.
 // A synced node lacks no tombstone that its slot has acknowledged, so it need not store further ones to stay so.
 func (local *Store) ApplyPulledTombstones(ids []videoid.ID) error {
@@ -91,23 +100,31 @@ func (local *Store) putOrHide(ids []videoid.ID) (errs []error, areHidden bool) {
 	errs, unannouncedIDs := local.tryWriteTombstones(ids)
 	local.OnDeletion(unannouncedIDs) // Caches may have got these videos from this node since the first announcement.
 	var failedIDs []videoid.ID
-	var exposedGroups []uint32
 	for index, id := range ids {
-		if errs[index] == nil {
-			continue
+		if errs[index] != nil {
+			failedIDs = append(failedIDs, id)
 		}
+	}
+	liveIDs, areHidden := local.hideVideos(failedIDs)
+	local.evictVideos(liveIDs)
+	return errs, areHidden
+}
+
+// hideVideos hides those of ids that may have a live record, or else stops serving their groups, and returns them.
+func (local *Store) hideVideos(ids []videoid.ID) (liveIDs []videoid.ID, areHidden bool) {
+	var exposedGroups []uint32
+	for _, id := range ids {
 		if entry, err := local.Blobs.GetEntry(id); err == nil && !HasLiveRecord(entry) {
 			continue
 		}
-		if failedIDs = append(failedIDs, id); !local.hidden.addID(id) {
+		if liveIDs = append(liveIDs, id); !local.hidden.addID(id) {
 			exposedGroups = append(exposedGroups, id.GetGroup())
 		}
 	}
 	if len(exposedGroups) > 0 {
 		local.Groups.withdrawGroups(exposedGroups)
 	}
-	local.evictVideos(failedIDs)
-	return errs, len(exposedGroups) == 0
+	return liveIDs, len(exposedGroups) == 0
 }
 
 // evictVideos removes the records of hidden videos. Those that it fails to remove stay hidden.

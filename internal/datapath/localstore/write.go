@@ -133,7 +133,11 @@ func (local *Store) handlePutCommitMarkers(_ context.Context, origin peer.Origin
 }
 
 func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
-	errs := local.writeTombstones(request.IDs) // If no node can write it, the delete is refused and must remove nothing.
+	var errs []error
+	// If no node can write it, the delete is refused and must remove nothing.
+	if err := local.runTombstoneWrite(func() { errs = local.writeTombstones(request.IDs) }); err != nil {
+		errs = slices.Repeat([]error{err}, len(request.IDs))
+	}
 	return local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }
 
