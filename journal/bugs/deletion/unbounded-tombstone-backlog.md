@@ -1,0 +1,33 @@
+# A burst of deletes piled up without bound on a full node
+
+**Found by** an independent test of node removal. After 66,000 deletes over 480 connections, with the cluster on two shared cores, a node with full disks had 40,000 goroutines and 900 MB.
+It stayed busy after the other nodes had become idle. No deleted video was served.
+
+**Cause.** A delete is acknowledged without its slowest holder, so nothing slows what reaches that holder. Each request and each announcement started its own write, and none ended when its caller left.
+A CPU profile showed them waiting for video locks, with over a third of the time in timers and scheduling, because each waiting write polls for a stalled disk.
+
+**Fix.** Requests and announcements share 1,024 permits, and wait for one for at most 2 s, without polling. So the backlog is at most the permits plus 2 s of arrivals.
+
+| After the timeout | Outcome |
+| --- | --- |
+| A request | `overloaded`. It removes nothing, because no node may have stored the tombstone |
+| An announcement | The node [hides the video](unwritten-tombstones.md), purges its cache, and evicts the records in the background. Repair writes the tombstone |
+
+Repair is exempt. Its loops wait for their own writes, and a refusal would delay a node's readiness.
+
+**Runs** of that test on four shared cores, one each. None served a deleted video. The peaks are of samples, taken every 4 s with the fix and every 8 s otherwise.
+
+| Build | Peak goroutines | Peak resident memory |
+| --- | --- | --- |
+| 0.5.0 | 1,732 | 316 MB |
+| An earlier build of 0.6.0 | 43,807 | 629 MB |
+| Before the fix | 20,841 | 557 MB |
+| With the fix | 3,626 | 533 MB |
+
+0.5.0 has no limit either, but kept up. So a full node has probably become slower per delete since then. The commit was not identified: the candidates are the
+tombstones in place and the wait for reclamation. The fix does not address that cost, or most of the memory.
+
+**Cost.** A timer and a semaphore operation per tombstone write. A delete gets `503` if too many of its holders are that far behind.
+
+**Tests.** `TestTombstoneRequestBeyondLimitIsRefusedAndRemovesNothing` and `TestAnnouncedTombstoneBeyondLimitHidesAndThenEvictsVideo` fail without the limit.
+`TestTombstoneRequestBeyondLimitSucceedsWithinQueueTimeout` checks that a short wait refuses nothing.
