@@ -3,7 +3,9 @@
 package deploy
 
 import (
+	"context"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -122,33 +124,63 @@ func TestS3HAProxyMovesAReadOffAHungGateway(t *testing.T) {
 func TestS3HAProxyEndsAWriteOnAHungGateway(t *testing.T) {
 	t.Parallel()
 	nodes, proxyURL := startHangingGateways(t)
-	waitUntilAtLeast(t, &nodes.checkCount, 8)
-	status, err := sendWithTimeout(t, http.MethodPut, proxyURL+nodes.path, 5, time.Minute)
-	if receivedCount := nodes.receivedCount.Load(); receivedCount != 1 || status != http.StatusBadGateway {
-		t.Errorf("receivedCount=%d status=%d err=%v, expected one attempt and 502", receivedCount, status, err)
-	}
+	nodes.checkWriteEnds(proxyURL, http.MethodPut, 8, 6*time.Second)
 }
 
-// The gateway refuses the checks for longer than the silence of a hung one, which is 1 s here. No check times out.
+// noS3CheckTimeouts keeps a starved core from failing a health check.
+var noS3CheckTimeouts = []string{
+	"timeout connect 700ms", "timeout connect 1h", "timeout check 2s", "timeout check 1h",
+	"timeout connect 5500ms", "timeout connect 1h", "timeout server 5500ms", "timeout server 1h",
+}
+
+// The gateway refuses the checks, so it is marked down during the write.
 func TestS3HAProxyKeepsASlowWriteOnAStoppingGateway(t *testing.T) {
 	t.Parallel()
 	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
 	startGateway := func() string { return startStoppingServer(t, 0).Listener.Addr().String() }
-	testcluster.Require(t, checkSlowUpload(t, startPlainS3HAProxy(site, startGateway(), startGateway(), " 10000:", " 1000:", "gt 1000 }", "gt 3600000 }",
-		"timeout connect 700ms", "timeout connect 1h", "timeout connect 4s", "timeout connect 1h", "timeout server 4s", "timeout server 1h", "timeout check 10s", "timeout check 1h")))
+	testcluster.Require(t, checkSlowUpload(t, startPlainS3HAProxy(site, startGateway(), startGateway(), noS3CheckTimeouts...)))
 }
 
-// A check that the relay does not accept would mark its gateway down, which ends every transfer.
-func TestS3HAProxyChecksItsGatewaysAtItsConnectionLimit(t *testing.T) {
+// HAProxy derives its connection limit from fileLimit. At that limit, its relay accepts no health check.
+func TestS3HAProxyKeepsADownloadAndItsChecksAtItsFileLimit(t *testing.T) {
 	t.Parallel()
-	nodes := &hangingNodes{t: t}
-	site := newMockSite(t, nodes.serveRequest)
-	proxyURL := startPlainS3HAProxy(site, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"],
-		"\nglobal\n", "\nglobal\n    maxconn 20\n", "maxconn 100000", "maxconn 10\n    backlog 100", "timeout http-request 10s", "timeout http-request 1h")
-	for range 30 {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(proxyURL, "http://"))
+	const fileLimit = 256
+	var checkCount atomic.Int64
+	downloadContext, finishDownload := context.WithCancel(t.Context())
+	defer finishDownload()
+	site := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/_health" {
+			checkCount.Add(1)
+			return
+		}
+		fmt.Fprint(writer, "first,")
+		_ = http.NewResponseController(writer).Flush() // The client reports a failure.
+		<-downloadContext.Done()
+		fmt.Fprint(writer, "last")
+	})
+	address := site.allocateAddress()
+	path := writePlainS3Configuration(site, address, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"],
+		"timeout http-request 10s", "timeout http-request 1h\n    backlog 1024", "timeout connect 700ms", "timeout connect 1h")
+	site.startProxy(exec.Command("prlimit", fmt.Sprint("--nofile=", fileLimit), "haproxy", "-db", "-f", path), address)
+	var download *http.Response
+	testcluster.WaitUntil(t, "a download begins", func() (err error) {
+		download, err = http.Get("http://" + address + "/videos/clip") //nolint:bodyclose // It is closed below.
+		if err == nil && download.StatusCode != http.StatusOK {
+			return errors.Join(fmt.Errorf("status=%d", download.StatusCode), download.Body.Close())
+		}
+		return err
+	})
+	defer download.Body.Close()
+
+	for range fileLimit {
+		connection, err := net.Dial("tcp", address)
 		testcluster.Require(t, err)
 		defer connection.Close()
 	}
-	waitUntilAtLeast(t, &nodes.checkCount, nodes.checkCount.Load()+12)
+	// These take at least 7 s, which exceeds two timeouts of a check through the relay.
+	waitUntilAtLeast(t, &checkCount, checkCount.Load()+32)
+	finishDownload()
+	if body, err := io.ReadAll(download.Body); err != nil || string(body) != "first,last" {
+		t.Errorf("body=%q err=%v, expected the whole download", body, err)
+	}
 }

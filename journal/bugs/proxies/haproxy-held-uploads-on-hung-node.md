@@ -21,11 +21,11 @@
 
 **Limit.** HAProxy decides once for each attempt. A request whose node hangs later than that still waits until the node resumes, at most 10 minutes.
 
-**Still open:** an upload to a hung node without TLS. `TestHAProxyEndsAnUploadOnAHungNode` is the expected failure. A write to a hung S3 gateway was [fixed later](haproxy-held-writes-on-hung-gateway.md).
+**Still open:** an upload to a hung node without TLS. `TestHAProxyEndsAnUploadOnAHungNode` is the expected failure. So is [a write to a hung S3 gateway](haproxy-held-writes-on-hung-gateway.md).
 The rule of verifications ended both with `502`, and was undone. An independent test showed that HAProxy then lost 38 of 40 refusals of unfinished uploads, without any fault.
 While a `tcp-response` rule waits, HAProxy 2.6 can close the client's connection without a response that the node follows with a half-close. Waiting for `res.len` instead of `status` lost 37 of 40.
 
-**Tried for the nodes:** the gateways' fix, as a third health check of each node, every 700 ms. The check of `reads` cannot serve for it, because `use-server` still selects a server after a `404`.
+**Tried for the nodes:** the attempt for the gateways, as a third health check of each node, every 700 ms. The check of `reads` cannot serve for it, because `use-server` still selects a server after a `404`.
 The upload got `502` after 13 s, and the tests of refusals, stalls, stops and overloads passed. It was not kept, because it harms every cluster to help those without TLS.
 [The checks of 800 nodes](haproxy-checks-of-a-large-region.md) took 0.41 and 0.45 cores instead of 0.32 and 0.31, and each start needs a third handshake per node.
 By its rules, an HAProxy that lacks cores for its checks would also end every upload in progress.
