@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -39,7 +40,7 @@ func reloadMaster(t *testing.T, master *exec.Cmd, signal syscall.Signal) {
 	})
 }
 
-// reloadableHAProxy has a master process, and the variable and the commands of deploy/haproxy/reload.conf.
+// reloadableHAProxy has a master process, and the variables and the commands of deploy/haproxy/reload.conf.
 type reloadableHAProxy struct {
 	t                                        *testing.T
 	master                                   *exec.Cmd
@@ -47,15 +48,24 @@ type reloadableHAProxy struct {
 }
 
 func (site proxySite) startReloadableHAProxy(configurationPath, address string) reloadableHAProxy {
-	socketPath, statePath := site.allocateSocketPath(), filepath.Join(site.t.TempDir(), "state")
+	socketPath := site.allocateSocketPath()
+	runDirectory := filepath.Dir(socketPath)
+	statePath := filepath.Join(runDirectory, "haproxy-server-state")
 	testcluster.Require(site.t, os.WriteFile(statePath, []byte("1\n"), 0o600))
 	master := exec.Command("haproxy", "-W", "-db", "-f", configurationPath, "-S", socketPath)
-	master.Env = append(os.Environ(), "CORALREEL_SERVER_STATE="+statePath)
+	master.Env = os.Environ()
+	unit, err := os.ReadFile(testcluster.GetSourcePath("deploy/haproxy/reload.conf"))
+	testcluster.Require(site.t, err)
+	for line := range strings.SplitSeq(string(unit), "\n") {
+		if variable, isVariable := strings.CutPrefix(line, "Environment="); isVariable {
+			master.Env = append(master.Env, strings.Replace(variable, "=/run", "="+runDirectory, 1))
+		}
+	}
 	site.startProxy(master, address)
 	return reloadableHAProxy{site.t, master, configurationPath, socketPath, statePath}
 }
 
-func (haproxy reloadableHAProxy) reload() {
+func (haproxy reloadableHAProxy) saveState() {
 	// The master answers nothing, and ignores the signal, until it has finished its previous start.
 	testcluster.WaitUntil(haproxy.t, "save-state.sh saves a server", func() error {
 		save := exec.Command(testcluster.GetSourcePath("deploy/haproxy/save-state.sh"), haproxy.configurationPath, haproxy.socketPath)
@@ -66,6 +76,10 @@ func (haproxy reloadableHAProxy) reload() {
 		}
 		return nil
 	})
+}
+
+func (haproxy reloadableHAProxy) reload() {
+	haproxy.saveState()
 	reloadMaster(haproxy.t, haproxy.master, syscall.SIGUSR2)
 }
 
@@ -102,17 +116,20 @@ func (node *failingNode) serveRequest(nodeName string, writer http.ResponseWrite
 	_, _ = io.WriteString(writer, nodeName+string(body))
 }
 
+// configurationWriters adapt each shipped file of HAProxy to a mock site, and return its path.
+var configurationWriters = map[string]func(site proxySite, address string) string{
+	"nodes": func(site proxySite, address string) string {
+		// Each server that starts down is a warning, so this cannot have zero-warning.
+		return site.writeHAProxyConfiguration("bind :443", "bind "+address, " ssl crt", " #", "default-server ssl", "#", "no strict-limits", "")
+	},
+	"gateways": func(site proxySite, address string) string {
+		return writePlainS3Configuration(site, address, site.nodeAddresses["east-0"], site.nodeAddresses[routedNodeName])
+	},
+}
+
 func TestHAProxyKeepsAFailedServerDownInAReload(t *testing.T) {
 	t.Parallel()
-	for name, writeConfiguration := range map[string]func(site proxySite, address string) string{
-		"nodes": func(site proxySite, address string) string {
-			// Each server that starts down is a warning, so this cannot have zero-warning.
-			return site.writeHAProxyConfiguration("bind :443", "bind "+address, " ssl crt", " #", "default-server ssl", "#", "no strict-limits", "")
-		},
-		"gateways": func(site proxySite, address string) string {
-			return writePlainS3Configuration(site, address, site.nodeAddresses["east-0"], site.nodeAddresses[routedNodeName])
-		},
-	} {
+	for name, writeConfiguration := range configurationWriters {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var node failingNode
@@ -146,6 +163,64 @@ func TestHAProxyKeepsAFailedServerDownInAReload(t *testing.T) {
 				}
 				return nil
 			})
+		})
+	}
+}
+
+// waitForReloadCounts returns once the master reports reloadCount reloads, of which failureCount have failed since the last success.
+func (haproxy reloadableHAProxy) waitForReloadCounts(reloadCount, failureCount int) {
+	expected := fmt.Sprintf(" %d [failed: %d]", reloadCount, failureCount)
+	testcluster.WaitUntil(haproxy.t, "the master reports"+expected, func() error {
+		query := exec.Command("socat", "-t", "5", "-", "UNIX-CONNECT:"+haproxy.socketPath)
+		query.Stdin = strings.NewReader("show proc; quit\n")
+		if output, err := query.CombinedOutput(); !strings.Contains(string(output), expected) {
+			return errors.Join(err, fmt.Errorf("output=%q", output))
+		}
+		return nil
+	})
+}
+
+// The new process pauses the listeners of the running one while it retries the bind.
+func TestHAProxyServesAfterAReloadThatCannotBind(t *testing.T) {
+	t.Parallel()
+	for name, writeConfiguration := range configurationWriters {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var relayedCheckCount atomic.Int64
+			site := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodOptions || request.Method == http.MethodHead {
+					relayedCheckCount.Add(1)
+				}
+			})
+			address := site.allocateAddress()
+			haproxy := site.startReloadableHAProxy(writeConfiguration(site, address), address)
+			waitUntilServing := func() {
+				waitUntilAtLeast(t, &relayedCheckCount, relayedCheckCount.Load()+20)
+				testcluster.WaitUntil(t, "a read succeeds", func() error {
+					if status, err := sendWithTimeout(t, http.MethodGet, "http://"+address+mockVideoPath, 0, 10*time.Second); status != http.StatusOK {
+						return errors.Join(err, fmt.Errorf("status=%d", status))
+					}
+					return nil
+				})
+			}
+			waitUntilServing()
+
+			conflictingListener, err := net.Listen("tcp", site.allocateAddress())
+			testcluster.Require(t, err)
+			defer conflictingListener.Close()
+			configuration, err := os.ReadFile(haproxy.configurationPath)
+			testcluster.Require(t, err)
+			conflictingConfiguration := fmt.Sprintf("%s\nfrontend statistics\n    bind %s\n    stats enable\n", configuration, conflictingListener.Addr())
+			testcluster.Require(t, os.WriteFile(haproxy.configurationPath, []byte(conflictingConfiguration), 0o600))
+			haproxy.saveState()
+			testcluster.Require(t, haproxy.master.Process.Signal(syscall.SIGUSR2))
+			haproxy.waitForReloadCounts(1, 1)
+			waitUntilServing()
+
+			testcluster.Require(t, os.WriteFile(haproxy.configurationPath, configuration, 0o600))
+			haproxy.reload()
+			haproxy.waitForReloadCounts(2, 0)
+			waitUntilServing()
 		})
 	}
 }
