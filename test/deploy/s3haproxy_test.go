@@ -164,7 +164,7 @@ func TestS3HAProxyKeepsADownloadAndItsChecksAtItsFileLimit(t *testing.T) {
 	site.startProxy(exec.Command("prlimit", fmt.Sprint("--nofile=", fileLimit), "haproxy", "-db", "-f", path), address)
 	var download *http.Response
 	testcluster.WaitUntil(t, "a download begins", func() (err error) {
-		download, err = http.Get("http://" + address + "/videos/clip") //nolint:bodyclose // It is closed below.
+		download, err = http.Get("http://" + address + "/videos/clip")
 		if err == nil && download.StatusCode != http.StatusOK {
 			return errors.Join(fmt.Errorf("status=%d", download.StatusCode), download.Body.Close())
 		}

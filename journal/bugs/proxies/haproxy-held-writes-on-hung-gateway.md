@@ -1,10 +1,10 @@
-# HAProxy held a write on a hung S3 gateway for 10 minutes
+# HAProxy holds a write on a hung S3 gateway for 10 minutes (open)
 
 **Found by** an independent test of the proxies. [An earlier fix](haproxy-held-uploads-on-hung-node.md) lost refusals, and was undone.
 
-**Cause.** Only `timeout server` ended the write. `on-marked-down shutdown-sessions` would also have ended those of a gateway that drains or lacks its database, because that was marked down too.
+**Cause.** Only `timeout server` ends the write. `on-marked-down shutdown-sessions` alone would also end those of a gateway that drains or lacks its database, because that is marked down too.
 
-**Fix.** The relay of the health checks now has three answers, and the backends have `http-check disable-on-404`.
+**Tried.** All health checks passed through the relay, which had three answers, and the backends had `http-check disable-on-404` and `on-marked-down shutdown-sessions`.
 
 | The gateway | Answer | HAProxy |
 | --- | --- | --- |
@@ -12,9 +12,7 @@
 | Fails, refuses the connection, or is late | `404` | Sends it no new ones |
 | Has answered nothing for 10 s | `504` | Marks it down after two of these, and ends its requests |
 
-The write gets `502` after about 18 s. No rule waits for its response, so no refusal is lost.
+The write got `502` after about 18 s, and no refusal was lost. It was undone, because [a full HAProxy then ended every transfer on healthy gateways](haproxy-ended-transfers-at-its-file-limit.md).
+It also missed a write that began before a reload, because the former worker runs no checks.
 
-**Cost.** A download on a gateway that hangs for that long fails, although it could have resumed. One check instead of two removes or readmits a gateway. The log calls a dead gateway `stopping`.
-HAProxy accepts 100,000 clients, because a check that found no free connection would end every transfer: `TestS3HAProxyChecksItsGatewaysAtItsConnectionLimit`.
-
-**Test.** `TestS3HAProxyEndsAWriteOnAHungGateway`. `TestS3HAProxyKeepsASlowWriteOnAStoppingGateway` fails without the `404`.
+**Test.** `TestS3HAProxyEndsAWriteOnAHungGateway` is the expected failure.
