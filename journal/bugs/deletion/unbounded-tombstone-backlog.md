@@ -24,6 +24,8 @@ Repair is exempt. Its loops wait for their own writes, and a refusal would delay
 | Before the fix | 20,841 | 557 MB |
 | With the fix | 3,626 | 533 MB |
 
+On two cores each, side by side, the peaks were 29,419 goroutines and 583 MB before the fix, and 5,640 and 406 MB with it. Both runs ended in under 140 s, so the lasting overload was not reproduced.
+
 0.5.0 has no limit either, but kept up. So a full node has probably become slower per delete since then. The commit was not identified: the candidates are the
 tombstones in place and the wait for reclamation. The fix does not address that cost, or most of the memory.
 
