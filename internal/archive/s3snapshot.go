@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path/filepath"
@@ -155,12 +156,13 @@ func (exporter exporter) commitS3Snapshot(ctx context.Context) (moment S3Moment,
 	}
 	moment.S3Time = exporter.s3.time
 	for _, id := range exporter.s3.journalIDs {
-		// A marker, or the video of a failed upload, can be gone before it is copied.
-		isCopied, err := hasFile(getVideoPath(exporter.Directory, id))
-		if err != nil {
+		// A marker, or the video of a failed upload, can be gone before it is copied, and a listing can overtake a deletion.
+		isCopied, fileErr := hasFile(getVideoPath(exporter.Directory, id))
+		isDropped, tombstoneErr := exporter.hasDeferredTombstone(id)
+		if err := errors.Join(fileErr, tombstoneErr); err != nil {
 			return S3Moment{}, err
 		}
-		if isCopied {
+		if isCopied && !isDropped {
 			moment.S3JournalIDs = append(moment.S3JournalIDs, id.String())
 		}
 	}

@@ -238,3 +238,25 @@ func TestManifestNamesTheJournalOfAnIndexWhoseTombstonesHaveExpired(t *testing.T
 		h.requireS3JournalIDs(segment)
 	})
 }
+
+// overtakingCluster still lists a video after its tombstone.
+type overtakingCluster struct {
+	*mockCluster
+	earlier *mockCluster
+}
+
+func (cluster overtakingCluster) ListPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error] {
+	return cluster.earlier.ListPart(ctx, part)
+}
+
+func TestManifestOmitsAListedJournalVideoThatItsExportDrops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, source, earlier := harness{t, t.TempDir()}, newEmptyCluster(), newEmptyCluster()
+		dropped, kept := source.addS3Video(videoid.MediaTypeS3Journal, 1, 0, 300), source.addS3Video(videoid.MediaTypeS3Journal, 2, 0, 300)
+		h.checkExport(source, Summary{Copied: 2, S3Time: getCurrentTime()}, "")
+		maps.Copy(earlier.videos, source.videos)
+		source.deleteVideos(dropped)
+		h.checkExport(overtakingCluster{source, earlier}, Summary{Present: 1, Deleted: 1, Tombstones: 1, S3Time: getCurrentTime()}, "")
+		h.requireS3JournalIDs(kept)
+	})
+}

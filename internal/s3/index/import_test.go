@@ -174,3 +174,20 @@ func TestUntilAlsoDiscardsTheBatchThatItsTakeoverFences(t *testing.T) {
 		restored.requireEqualRebuild()
 	})
 }
+
+// At a standby site, fsck deletes the later videos of the first export, and no import can restore them.
+func TestRebuildRefusesAnImportWhoseLastSegmentWasDeleted(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		source.putObject("key", "old")
+		source.putObject("key", "new")
+		destination := newEmptyCluster(t)
+		destination.importVideos(source)
+		for _, segment := range source.listJournalVideos(journal.KindSegment) {
+			if segment.Sequence == source.getHead().Applied.Sequence {
+				requireSuccess(t, destination.videos.Delete(t.Context(), segment.ID))
+			}
+		}
+		destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: source.listJournalIDs()}, errIncompleteImport)
+	})
+}

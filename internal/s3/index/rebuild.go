@@ -16,7 +16,7 @@ import (
 var (
 	errConcurrentWriter = errors.New("a gateway or a command has written to the index during the rebuild: stop it, and rebuild again")
 	errMissingExtent    = errors.New("the cluster lacks the bytes of a restored row")
-	errIncompleteImport = errors.New("the cluster lacks a journal video of the export: complete its import")
+	errIncompleteImport = errors.New("the cluster lacks a journal video of the export")
 )
 
 // RebuildReport describes a rebuilt index.

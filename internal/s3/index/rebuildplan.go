@@ -66,17 +66,15 @@ func (p *rebuildPlan) listJournal(ctx context.Context) (err error) {
 }
 
 // requireExportedVideos keeps an import that lacks the last segments from restoring earlier names than the export's.
-func (p *rebuildPlan) requireExportedVideos(ctx context.Context) error {
+func (p *rebuildPlan) requireExportedVideos(context.Context) error {
 	if p.options.ExportedIDs == nil {
 		return nil
 	}
 	listedIDs := p.inventory.collectVideoIDs()
-	unlistedIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(p.options.ExportedIDs)), func(videoID string) bool {
-		return listedIDs[videoID] || hasMarkerSize(videoID)
-	})
-	for videoIndex, err := range checkVideos(ctx, unlistedIDs, p.store.Stat) {
-		if err != nil && !errors.Is(err, client.ErrDeleted) {
-			return fmt.Errorf("%w: videoID=%s: %w", errIncompleteImport, unlistedIDs[videoIndex], err)
+	for _, videoID := range slices.Sorted(maps.Keys(p.options.ExportedIDs)) {
+		if !listedIDs[videoID] && !hasMarkerSize(videoID) {
+			return fmt.Errorf("%w: videoID=%s: complete the import, and pass the manifest of the last one; if the cluster has deleted "+
+				"the video, import into a new cluster, or pass --until to restore what remains", errIncompleteImport, videoID)
 		}
 	}
 	return p.inventory.requireReadable(p.options)

@@ -12,6 +12,7 @@ The rebuild also refuses a cluster that lacks a listed video, as after an interr
 **What failed.** The first fix took the later of the exporter's time and a node's, and made the manual demand clocks within 3 s. A gateway that was ahead of both
 still shifted the moment, and the export cannot see its time, because the journal is encrypted.
 The second version skipped the first listing in a cluster without an S3 tombstone, but those of an idle index expire.
+It also accepted a listed video that the destination had deleted, which an independent test noticed in the code: after `fsck --delete-orphans` at a standby site, that can be the last segment.
 
 | Not chosen | Why |
 | --- | --- |
@@ -21,5 +22,5 @@ The second version skipped the first listing in a cluster without an S3 tombston
 
 **Cost.** A second listing of the videos instead of a wait of 3 s, and about 110 bytes of manifest for each journal video. An export of release 0.5.0 still needs `--until`.
 
-**Tests.** `TestManifestFixesTheRestoredMomentWithoutAClock`, `TestListedMarkerSelectsTheParentOfItsBatch`, `TestRebuildRefusesAnImportThatLacksTheLastSegment`,
+**Tests.** `TestManifestFixesTheRestoredMomentWithoutAClock`, `TestListedMarkerSelectsTheParentOfItsBatch`, `TestRebuildRefusesAnImportThatLacksTheLastSegment`, `TestRebuildRefusesAnImportWhoseLastSegmentWasDeleted`,
 `TestManifestNamesOnlyTheJournalThatPrecedesTheCopy`, `TestExportNoticesDeletedVideoOfANodeWithAFastClock`, `TestS3ExportOfPreviousReleaseIsRestoredAndUpdated`.
