@@ -146,6 +146,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Revalidations filled the links, and trusted another node's cache](deletion/revalidation-filled-link.md)
 - [A delete by ID destroyed S3 objects](deletion/s3-video-deleted-by-id.md)
 - [One stalled drop kept a whole group from serving](deletion/stalled-drop-blocked-group.md)
+- [A burst of deletes piled up without bound on a full node](deletion/unbounded-tombstone-backlog.md)
 - [Nodes of a larger region missed deletions](deletion/unequal-regions-miss-deletions.md)
 - [A node that could not write a tombstone served the video again](deletion/unwritten-tombstones.md)
 
@@ -274,6 +275,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A removal among old copies lost newer videos](membership/removal-among-old-copies.md)
 - [A removal ignored a lost region](membership/removal-ignored-lost-region.md)
 - [A removal relied on heartbeats instead of records](membership/removal-ignored-records.md)
+- [Groups stayed blocked after the removal of lost nodes](membership/removal-left-groups-blocked.md)
 - [The planner accepted a removal that could never end](membership/removed-receiver-without-spare-machine.md)
 - [A repair waited for a receiver that stayed full (partly fixed)](membership/repair-waited-for-full-receiver.md)
 - [After a restart of a large cluster, the nodes open very many connections at once (open)](membership/restart-opens-every-connection.md)
@@ -390,10 +392,12 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## nginx and HAProxy
 
+- [A reload that could not bind a listener stopped HAProxy](proxies/failed-reload-stopped-haproxy.md)
 - [HAProxy's health checks of 800 nodes](proxies/haproxy-checks-of-a-large-region.md)
+- [A full HAProxy ended every transfer on healthy S3 gateways](proxies/haproxy-ended-transfers-at-its-file-limit.md)
 - [HAProxy held deletes on a hung node](proxies/haproxy-held-deletes-on-hung-node.md)
 - [HAProxy held uploads on a hung node](proxies/haproxy-held-uploads-on-hung-node.md)
-- [HAProxy held a write on a hung S3 gateway for 10 minutes](proxies/haproxy-held-writes-on-hung-gateway.md)
+- [HAProxy holds a write on a hung S3 gateway for 10 minutes (open)](proxies/haproxy-held-writes-on-hung-gateway.md)
 - [Behind HAProxy, the S3 gateway reset a steady slow download](proxies/haproxy-hid-progress-of-slow-download.md)
 - [Hot reads through HAProxy wait 500 ms for a hung node](proxies/haproxy-hot-latency.md)
 - [Behind HAProxy, a browser accepted a truncated video](proxies/haproxy-http2-hid-truncation.md)
