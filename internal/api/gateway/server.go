@@ -66,7 +66,7 @@ type Options struct {
 	FindWaitingUpload func(ctx context.Context, attemptKey string) bool
 	// FindSlowRead reports whether Server.HasSlowRead is true on another node of the cell. It may be nil.
 	FindSlowRead func(ctx context.Context) bool
-	// CheckRegions fails if the node reaches no other region. It does not block, and may be nil.
+	// CheckRegions fails if the node reaches no other region, or if they refuse it. It does not block, and may be nil.
 	CheckRegions func() error
 	// Gate admits reads and uploads. By default it admits all.
 	Gate *admission.Gate

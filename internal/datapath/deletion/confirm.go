@@ -133,10 +133,11 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	}
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
+		state.Freshness.UpdateState((*freshness.State).RecordAdmission)
 	} else {
 		// A former process is not isolated, because its peers answer pings. But they announce deletions to its replacement.
 		if state.wasRefused {
-			state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordBacklog(time.Now()) })
+			state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordRefusal(time.Now()) })
 		}
 		state.monitorTrigger.Fire() // This node may be isolated.
 	}

@@ -48,6 +48,7 @@ type State struct {
 	silentAt   time.Time // The latest instant at which the other regions had been silent for IsolationDelay.
 	behindAt   time.Time // The latest instant at which the node may have missed deletions. Zero unless it is behind.
 	lateAt     time.Time // When the node becomes late. Zero unless it has been behind and connected.
+	isRefused  bool      // A source has refused a pull since another region last answered one.
 	// roundGenerations has, by group, the generation in which its latest complete tombstone round began.
 	roundGenerations map[uint32]cache.Generation
 	evidence         evidenceTable
@@ -94,6 +95,15 @@ func (state *State) RecordGap() {
 
 // RecordBacklog makes the node behind, because other nodes have logged deletions that it lacks.
 func (state *State) RecordBacklog(now time.Time) { state.behindAt = now }
+
+// RecordRefusal takes a round of pulls with a refusal and no answer from another region. It makes the node behind.
+func (state *State) RecordRefusal(now time.Time) {
+	state.RecordBacklog(now)
+	state.isRefused = true
+}
+
+// RecordAdmission takes a round of pulls that another region has answered. It ends no backlog.
+func (state *State) RecordAdmission() { state.isRefused = false }
 
 // RecordCatchUp takes a confirmation that began at startedAt, after which the node also had its history. A slow one
 // ends no backlog, because the announcements since startedAt may still be queued behind it.
@@ -151,6 +161,9 @@ func (state *State) WasRecentlyIsolated(now time.Time) bool {
 func (state *State) IsLate() bool {
 	return !state.lateAt.IsZero() && !state.observedAt.Before(state.lateAt)
 }
+
+// IsLateAndRefused reports whether every read needs a lookup while the other regions refuse this node's calls.
+func (state *State) IsLateAndRefused() bool { return state.isRefused && state.IsLate() }
 
 // GetLateTime returns when the node becomes late unless it catches up, or the zero time.
 func (state *State) GetLateTime() time.Time { return state.lateAt }

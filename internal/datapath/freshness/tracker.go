@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,10 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
+
+// ErrPullsRefused reports a node that cannot serve reads, because no other region admits its calls.
+var ErrPullsRefused = errors.New("the other regions refuse this node, because they do not find it at its address " +
+	"in the cluster map, so it cannot confirm deletions and reads fail through it")
 
 // Tracker is a State that is safe for concurrent use. Its methods are those of State.
 type Tracker struct {
@@ -91,6 +96,16 @@ func (tracker *Tracker) IsIsolated() bool {
 	tracker.mutex.RLock()
 	defer tracker.mutex.RUnlock()
 	return tracker.state.IsIsolated()
+}
+
+// CheckAdmission returns ErrPullsRefused while State.IsLateAndRefused.
+func (tracker *Tracker) CheckAdmission() error {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	if tracker.state.IsLateAndRefused() {
+		return ErrPullsRefused
+	}
+	return nil
 }
 
 // GetReceivedGeneration returns the generation of the data in the response to a request that was sent in sentGeneration.

@@ -80,6 +80,11 @@ func listDeletionGuards() []guard {
 			"TestRefusedProcessServesNoDeletedVideo",
 		},
 		{
+			"refused pulls fail the health check", "internal/datapath/deletion/confirm.go",
+			"tracked.RecordRefusal(time.Now())", "tracked.RecordBacklog(time.Now())",
+			"TestUndialableNodeFailsHealthCheckUntilAdmitted",
+		},
+		{
 			"lookup: only synced candidates count", quorumPath,
 			"summary.IsSynced && answer.IsSynced", "true",
 			"TestLookupCountsOnlySyncedCandidates",
