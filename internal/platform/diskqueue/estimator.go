@@ -33,6 +33,8 @@ type estimator struct {
 	// initialReadCount counts the first sampleCount reads, and initialBusyTime sums their service times without any limit.
 	initialReadCount int
 	initialBusyTime  time.Duration
+	// maxInitialServiceTime is the largest term of initialBusyTime.
+	maxInitialServiceTime time.Duration
 }
 
 // addRead takes a read that was in the device for latency, and ended serviceTime after the device's previous progress.
@@ -41,6 +43,7 @@ func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDevic
 	if estimator.initialReadCount < sampleCount {
 		estimator.initialReadCount++
 		estimator.initialBusyTime += serviceTime
+		estimator.maxInitialServiceTime = max(estimator.maxInitialServiceTime, serviceTime)
 		maxLength = estimator.initialReadCount // The first sample must not outweigh the following ones.
 	}
 	if estimator.serviceTime == 0 {
@@ -62,16 +65,23 @@ func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDevic
 	addSample(&estimator.serviceTime, serviceTime, max(sampleCount, 2*estimator.getDepth())) // Parallel reads end in bursts.
 }
 
-// predictServiceTime takes the time since the device's last progress. The limits of a sample would hide a slow disk
-// during its first reads, so they do not apply here. A pause then counts only until sampleCount reads have ended.
-func (estimator *estimator) predictServiceTime(sinceProgress time.Duration) time.Duration {
+// predictServiceTime takes the time since the device's last progress, and whether its oldest request found it idle.
+// The limits of a sample would hide a slow disk during its first reads, so they do not apply here. Instead the largest
+// sample, which may be a stall, is excluded. A sole sample counts only until the device becomes idle.
+func (estimator *estimator) predictServiceTime(sinceProgress time.Duration, wasDeviceIdle bool) time.Duration {
 	switch estimator.initialReadCount {
 	case 0:
 		return sinceProgress
+	case 1:
+		if wasDeviceIdle {
+			return max(sinceProgress, estimator.serviceTime)
+		}
+		return estimator.initialBusyTime
 	case sampleCount:
 		return estimator.serviceTime
 	}
-	return estimator.initialBusyTime / time.Duration(estimator.initialReadCount)
+	trimmedMean := (estimator.initialBusyTime - estimator.maxInitialServiceTime) / time.Duration(estimator.initialReadCount-1)
+	return max(trimmedMean, estimator.serviceTime) // Parallel reads end in bursts, so the remaining samples may be 0.
 }
 
 // getDepth returns the number of requests that the device may hold. By Little's law, they then take about 1.5 times

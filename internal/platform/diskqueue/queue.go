@@ -191,5 +191,6 @@ func (queue *queue) takeRequest(now time.Duration, class Class) *Request {
 // getBacklog returns the disk time of the clients' waiting requests.
 func (queue *queue) getBacklog(now time.Duration) time.Duration {
 	waitingCount := len(queue.classes[ClassStart].waiting) + len(queue.classes[ClassView].waiting)
-	return time.Duration(waitingCount) * queue.predictServiceTime(now-queue.progressAt)
+	wasDeviceIdle := len(queue.active) > 0 && queue.active[0].wasDeviceIdle
+	return time.Duration(waitingCount) * queue.predictServiceTime(now-queue.progressAt, wasDeviceIdle)
 }

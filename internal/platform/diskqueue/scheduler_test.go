@@ -189,6 +189,31 @@ func TestPauseInTheFirstReadLeavesNoLastingBacklog(t *testing.T) {
 	})
 }
 
+func TestOneStallAmongTheFirstReadsDoesNotInflateLaterBacklogs(t *testing.T) {
+	const stallDuration, burstSize = 3 * time.Second, 10
+	for stalledIndex := range sampleCount {
+		synctest.Test(t, func(t *testing.T) {
+			disk := &fakeDisk{Scheduler: NewScheduler(), latency: hardDiskLatency, actuators: make(chan struct{}, 1)}
+			for range stalledIndex {
+				disk.readPosition(ClassStart, 0)
+			}
+			disk.latency = stallDuration
+			disk.readPosition(ClassStart, 0)
+			disk.latency = hardDiskLatency
+			disk.startReads(ClassStart, make([]uint64, burstSize)...)
+			for endedCount := range burstSize {
+				maxBacklog := time.Duration(burstSize-endedCount) * 5 * hardDiskLatency / 2
+				if backlog := disk.GetBacklog(); backlog > maxBacklog {
+					t.Errorf("stalledIndex=%d endedCount=%d: backlog=%v, expected at most %v", stalledIndex, endedCount, backlog, maxBacklog)
+				}
+				time.Sleep(hardDiskLatency)
+				synctest.Wait()
+			}
+			disk.callers.Wait()
+		})
+	}
+}
+
 func TestBlockedRequestsLoseTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := newFakeDisk(hardDiskLatency, 1)

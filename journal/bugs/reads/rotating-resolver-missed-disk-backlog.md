@@ -33,7 +33,7 @@ A sudden overload of such disks still had a p90 of 1,700 to 2,300 ms. It had thr
 | A resolver judged the remote region that the video's hash selects, but its batch asked the one that its own index selects | 904; 1,228; 1,758. After a light load, the highest fell from 1,599 to 1,479 |
 | Not kept: the busiest local disk counts once a second one is busy. One slow disk would then cause refusals | 783; 1,058; 1,546, with a tenth fewer views |
 
-**Cost.** A pause of the process in a disk's first reads overstates its backlog until 16 have ended. Flash holds two reads instead of 256 until its first one ends.
+**Cost.** One stall in a disk's first reads overstated its backlog, which [refused views and has its own fix](first-read-stall-refused-views.md). Flash holds two reads instead of 256 until its first one ends.
 
 **Still open.** The views that arrive before any read has ended are all admitted, and single ones take 2 to 3 s. About one run in eight still has a p90 above 1,500 ms.
 
