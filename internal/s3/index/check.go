@@ -120,8 +120,8 @@ func (c *consistencyCheck) listStore(ctx context.Context) (err error) {
 
 // checkBranches checks that the store has no change that the database neither has nor supersedes.
 func (c *consistencyCheck) checkBranches(ctx context.Context) error {
-	if c.inventory.foreignCount > 0 {
-		c.addProblem("the store has journal videos of another names.key: foreignCount=%d", c.inventory.foreignCount)
+	if len(c.inventory.foreignIDs) > 0 {
+		c.addProblem("the store has journal videos of another names.key: foreignCount=%d", len(c.inventory.foreignIDs))
 	}
 	ends, err := c.readBranchEnds(ctx, c.inventory.videos, RebuildOptions{})
 	if isUnreadable(err) {

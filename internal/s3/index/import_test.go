@@ -1,11 +1,14 @@
 package index
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // The source is idle after the first export, which has its last write, but names an earlier time.
@@ -189,5 +192,35 @@ func TestRebuildRefusesAnImportWhoseLastSegmentWasDeleted(t *testing.T) {
 			}
 		}
 		destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: source.listJournalIDs()}, errIncompleteImport)
+	})
+}
+
+func TestManifestMayListJournalVideosOfAnotherKey(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		source.putObject("key", "text")
+		listedIDs := source.listJournalIDs()
+		listedIDs[source.videos.AddVideo(videoid.ContentTypeS3Journal, make([]byte, 2*journal.MarkerBytes))] = true
+		destination := newEmptyCluster(t)
+		destination.importVideos(source)
+		destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{ExportedIDs: listedIDs}, nil)).requireText("key", "text")
+	})
+}
+
+// Until discards the next batch too, which the store cannot tell from one that its takeover has fenced.
+func TestCheckReportsOneImportedBatchAfterUntil(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newFixture(t, createSQLitePath)
+		source.putObject("key", "old")
+		destination := newEmptyCluster(t)
+		first := destination.openProcess(destination.rebuildWith(destination.videos, RebuildOptions{Until: destination.importVideos(source)}, nil))
+		first.awaitJournaledTerm()
+		source.putObject("key", "new")
+		destination.importVideos(source)
+		var violation error
+		if len(first.runCheck(CheckOptions{}).Problems) == 0 {
+			violation = errors.New("fsck reports no change of another database")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }

@@ -45,11 +45,11 @@ func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
 	hasPriority := func(video journal.Video) bool { return video.IndexID < w.state.IndexID }
 	for deadline := time.Now().Add(withdrawalTimeout); ; {
 		inventory, err := w.readInventory(ctx, nil)
-		if err != nil || inventory.foreignCount == 0 && !slices.ContainsFunc(inventory.videos, isOther) {
+		if err != nil || len(inventory.foreignIDs) == 0 && !slices.ContainsFunc(inventory.videos, isOther) {
 			return err
 		}
 		// The index with the lowest ID waits for the others to withdraw, which they do if they have seen it.
-		if inventory.foreignCount > 0 || slices.ContainsFunc(inventory.videos, hasPriority) || time.Now().After(deadline) || !wait.Sleep(ctx, time.Second) {
+		if len(inventory.foreignIDs) > 0 || slices.ContainsFunc(inventory.videos, hasPriority) || time.Now().After(deadline) || !wait.Sleep(ctx, time.Second) {
 			break
 		}
 	}

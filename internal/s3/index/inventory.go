@@ -21,8 +21,8 @@ import (
 // journalInventory describes journal videos. It omits those that are deleted.
 type journalInventory struct {
 	videos []journal.Video
-	// foreignCount counts the videos of the journal's media type that names.key does not authenticate.
-	foreignCount int
+	// foreignIDs has the videos of the journal's media type that names.key does not authenticate.
+	foreignIDs videoIDSet
 	// unreadableErrors has the error of each video that is unreadable, and therefore not in videos.
 	unreadableErrors map[string]error
 }
@@ -72,7 +72,7 @@ func (s *storage) readRegisteredJournal(
 }
 
 func (s *storage) describeJournalVideos(ctx context.Context, videoIDs iter.Seq2[string, error]) (journalInventory, error) {
-	inventory := journalInventory{unreadableErrors: map[string]error{}}
+	inventory := journalInventory{foreignIDs: videoIDSet{}, unreadableErrors: map[string]error{}}
 	var mutex sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	addJournalVideo := func(videoID string) error {
@@ -83,7 +83,7 @@ func (s *storage) describeJournalVideos(ctx context.Context, videoIDs iter.Seq2[
 		case err == nil:
 			inventory.videos = append(inventory.videos, video)
 		case errors.Is(err, journal.ErrForeign):
-			inventory.foreignCount++
+			inventory.foreignIDs[videoID] = true
 		case errors.Is(err, client.ErrDeleted):
 		case isUnreadable(err):
 			inventory.unreadableErrors[videoID] = err

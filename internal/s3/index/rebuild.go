@@ -105,7 +105,7 @@ func (p *rebuildPlan) replaceTables(ctx context.Context, q sqldb.Querier) (Rebui
 		LastBatchAt:  time.UnixMilli(p.state.Applied.UnixMillis).UTC(),
 		PageCount:    len(p.replay.Checkpoint.PageIDs),
 		SegmentCount: len(p.replay.Segments),
-		ForeignCount: p.inventory.foreignCount,
+		ForeignCount: len(p.inventory.foreignIDs),
 		IsOutdated:   p.isOutdated,
 	}
 	if err := replaceSchema(ctx, q, p.key); err != nil {

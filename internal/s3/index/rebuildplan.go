@@ -55,7 +55,7 @@ func (p *rebuildPlan) listJournal(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if len(p.inventory.videos) == 0 && p.inventory.foreignCount > 0 {
+	if len(p.inventory.videos) == 0 && len(p.inventory.foreignIDs) > 0 {
 		return ErrWrongKey
 	}
 	p.ends, err = p.readBranchEnds(ctx, p.inventory.videos, p.options)
@@ -72,7 +72,7 @@ func (p *rebuildPlan) requireExportedVideos(context.Context) error {
 	}
 	listedIDs := p.inventory.collectVideoIDs()
 	for _, videoID := range slices.Sorted(maps.Keys(p.options.ExportedIDs)) {
-		if !listedIDs[videoID] && !hasMarkerSize(videoID) {
+		if !listedIDs[videoID] && !p.inventory.foreignIDs[videoID] && !hasMarkerSize(videoID) {
 			return fmt.Errorf("%w: videoID=%s: complete the import, and pass the manifest of the last one; if the cluster has deleted "+
 				"the video, import into a new cluster, or pass --until to restore what remains", errIncompleteImport, videoID)
 		}

@@ -74,20 +74,33 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 
 // checkDurability checks that the acknowledged uploads alone suffice to rebuild applied.
 func (s *simulation) checkDurability(applied position) {
-	replay, err := s.planDurableReplay()
+	videos := s.listDurableVideos()
+	replay, err := s.planReplay(videos)
 	if !slices.ContainsFunc(replay.Segments, func(video journal.Video) bool { return video.BatchID == applied.BatchID }) {
 		s.reportViolation("a rebuild would lose a visible batch: sequence=%d error=%v", applied.Sequence, err)
+		return
+	}
+	last := replay.Segments[len(replay.Segments)-1]
+	for _, video := range videos {
+		// A marker proves that the parent of its batch was durable.
+		provesGap := video.Kind == journal.KindMarker && video.Epoch >= last.Epoch && video.Sequence-1 > last.Sequence
+		if provesGap || video.IndexID != last.IndexID {
+			s.reportViolation("a rebuild would refuse the journal: header=%+v lastSequence=%d", video.Header, last.Sequence)
+		}
 	}
 }
 
-// planDurableReplay plans a rebuild from the videos whose uploads have succeeded.
-func (s *simulation) planDurableReplay() (journal.Replay, error) {
+// listDurableVideos returns the journal videos whose uploads have succeeded.
+func (s *simulation) listDurableVideos() []journal.Video {
 	inventory, err := s.readInventory(context.Background(), nil)
 	requireSuccess(s.t, err)
-	videos := slices.DeleteFunc(inventory.videos, func(video journal.Video) bool {
+	return slices.DeleteFunc(inventory.videos, func(video journal.Video) bool {
 		_, isUnacknowledged := s.unacknowledgedVideoIDs.Load(video.ID)
 		return isUnacknowledged
 	})
+}
+
+func (s *simulation) planReplay(videos []journal.Video) (journal.Replay, error) {
 	ends, err := s.readBranchEnds(context.Background(), videos, RebuildOptions{})
 	requireSuccess(s.t, err)
 	candidates, err := journal.SelectBranches(ends.branches, "")

@@ -127,7 +127,7 @@ func (b *batchTree) recordVisible(node *batchNode) {
 
 // checkJournal needs b.nodeMutex.
 func (b *batchTree) checkJournal() {
-	replay, err := b.planDurableReplay()
+	replay, err := b.planReplay(b.listDurableVideos())
 	if err != nil || !b.nodes[replay.Segments[len(replay.Segments)-1].BatchID].descendsFrom(b.lastVisible) {
 		b.reportViolation("a rebuild would lose a visible batch: sequence=%d error=%v", b.lastVisible.Sequence, err)
 	}

@@ -13,6 +13,7 @@ The rebuild also refuses a cluster that lacks a listed video, as after an interr
 still shifted the moment, and the export cannot see its time, because the journal is encrypted.
 The second version skipped the first listing in a cluster without an S3 tombstone, but those of an idle index expire.
 It also accepted a listed video that the destination had deleted, which an independent test noticed in the code: after `fsck --delete-orphans` at a standby site, that can be the last segment.
+The correction then refused the listed videos of another `names.key`, which the next test found (`TestManifestMayListJournalVideosOfAnotherKey`).
 
 | Not chosen | Why |
 | --- | --- |

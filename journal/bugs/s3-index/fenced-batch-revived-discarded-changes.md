@@ -12,6 +12,6 @@ A later plain rebuild took that segment for the journal's end, and restored ever
 **Not chosen.** The store cannot tell the two cases apart: an imported segment and a late one have the same content, and their markers the same state.
 
 **Cost.** If an export of this release is restored with `--until` nevertheless, and the next export has exactly one more batch, that rebuild needs `--keep-branch`, and `fsck` does not report the batch.
-`TestSecondImportRestoresTheNewerNames` had that workload. It keeps it with `--manifest`, and has a second batch with `--until`.
+`TestSecondImportRestoresTheNewerNames` had that workload. It keeps it with `--manifest`, and has a second batch with `--until`. `TestCheckReportsOneImportedBatchAfterUntil` is the expected failure.
 
 **Tests.** `TestUntilAlsoDiscardsTheBatchThatItsTakeoverFences`, and the seed.
