@@ -32,6 +32,21 @@ The host withheld time from the slowest run of 0.5.0. Otherwise the two do not d
 
 The peak was not compared. At 112,000 reads a second, a busy host overloaded both: 23 to 34% of the hot reads failed with 0.5.0, and 20 to 31% with the fixes.
 
+A later comparison, at commit `d18a9e13`, includes the verification of former processes across cells, the tombstones in place and the signal of a CPU quota.
+It used `WARM_UP=20s DURATION=15s`, with a node killed. No hot read, cold read or upload failed.
+
+| | Nodes and cores | Reads a second | 0.5.0 | Fixed |
+| --- | --- | --- | --- | --- |
+| Hot p99 | 30 on 8 | 70,000 | 6.8 to 7.6 ms | 6.7 to 6.9 ms |
+| Cold p99 | | | 137 ms | 135 to 137 ms |
+| Upload p99 | | | 195 to 197 ms | 195 to 197 ms |
+| Hot p99 | 96 on 16, in two cells | 30,000 | 9.3 to 9.5 ms | 9.3 to 9.5 ms |
+| Cold p99 | | | 152 ms | 152 ms |
+| Upload p99 | | | 199 ms | 199 ms |
+| CPU time of both runs, with their setup and generators | | | 2,141 to 2,278 s | 2,180 to 2,194 s |
+
+The latencies do not differ. The CPU time is 2% above that of the two quiet runs of 0.5.0; the host withheld time from its third. The nodes' own CPU time per read was not recorded.
+
 ## Real-size views in an overload, and hard disks
 
 These ran side by side on separate cores, at commit `2b8f65f3`. The host withheld much time from the first run of 0.5.0, which is the worst figure in most of its cells.

@@ -30,6 +30,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A node under a CPU quota refused no large view](reads/cpu-quota-refused-nothing.md)
 - [A failed reload emptied the replica table](reads/emptied-replica-table.md)
 - [A fetch that outlasted the deletion log served and cached a deleted video](reads/fetch-outlasted-deletion-log.md)
+- [One stall in a disk's first reads refused later views](reads/first-read-stall-refused-views.md)
 - [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
 - [Hot reads queued behind cold reads, and behind other clients](reads/hot-reads-behind-cold-ones.md)
 - [Indexes counted as requests in progress, so a node refused for good](reads/indexes-used-memory-allowance.md)
@@ -147,6 +148,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A delete by ID destroyed S3 objects](deletion/s3-video-deleted-by-id.md)
 - [One stalled drop kept a whole group from serving](deletion/stalled-drop-blocked-group.md)
 - [A burst of deletes piled up without bound on a full node](deletion/unbounded-tombstone-backlog.md)
+- [A node that other regions could not dial refused every read, and passed its health checks](deletion/undialable-node-passed-health-check.md)
 - [Nodes of a larger region missed deletions](deletion/unequal-regions-miss-deletions.md)
 - [A node that could not write a tombstone served the video again](deletion/unwritten-tombstones.md)
 

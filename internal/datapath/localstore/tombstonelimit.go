@@ -13,7 +13,8 @@ import (
 
 const (
 	// maxTombstoneWriteCount is the number of requests and announcements that may write tombstones concurrently.
-	maxTombstoneWriteCount = 1024
+	// It also limits the deletes that share one fsync, so a lower one reduces their rate on slow disks.
+	maxTombstoneWriteCount = 8192
 	// tombstoneQueueTimeout is half of the timeout of a delete, which leaves the other half for the write.
 	tombstoneQueueTimeout = 2 * time.Second
 )

@@ -135,16 +135,18 @@ func TestSlowHolderIsSkippedForItsPeriod(t *testing.T) {
 	for _, testCase := range []struct {
 		delay         time.Duration
 		isRemote      bool
+		localSlot     int
 		expectedWaits []bool
 	}{
 		// Two late responses count for 10 s, and so does the next one.
-		{time.Second, true, []bool{true, true, false, true, false}},
+		{time.Second, true, 0, []bool{true, true, false, true, false}},
 		// A call that times out counts for 5 s, and the next one for the 16 s since the first.
-		{time.Minute, true, []bool{true, false, true, false, false}},
-		{time.Minute, false, []bool{true, false, true, false, false}},
+		{time.Minute, true, 0, []bool{true, false, true, false, false}},
+		{time.Minute, false, 3, []bool{true, false, true, false, false}},
+		{time.Minute, false, 0, []bool{true, false, true, false, false}},
 	} {
 		simulateWideStripe(t, func(cluster *cluster) {
-			gateway, slow := cluster.getSpareNode(0), cluster.getHolder(3)
+			gateway, slow := cluster.getSpareNode(0), cluster.getHolder(testCase.localSlot)
 			_, colds := cluster.prepareLatencyEstimates(gateway)
 			if testCase.isRemote {
 				time.Sleep(2 * rebuild.RetentionPeriod)
