@@ -54,3 +54,8 @@ Three limits did not return to their earlier values:
 - The 610 KiB of growth cannot hold. `STATE` and the map's files still grow after the empty cluster is measured, and the growth without any checkpoint was 376 to 796 KiB in six runs. The new limits need no such baseline.
 - A node and its disks have 303 series. Only the removal of exported metrics would restore 300.
 - No order has both a longest wait of 4 backlogs and a late share of 13%. One turn in four gives 3.99 and 24.9%, and one in eight 7.98 and 12.5%. The test fails at one in four, and at one in sixteen.
+
+## A scenario that asked for a refused removal
+
+Seed 932716635 of `TestSeedsWithLateMountsAndNewGroups` added a node while the abandoned cell existed, and then asked for the removal of only the cell's first twelve nodes.
+The planner refused that, as documented, because the added node had joined the cell. The scenario now adds no node while that cell exists.

@@ -117,6 +117,9 @@ func (schedule *schedule) abandonCell(random *rand.Rand) {
 	if schedule.width > 3 {
 		return // Its cells are larger.
 	}
+	// A node that addNode adds could join this cell, whose removal must then name that node too.
+	schedule.withLock(func() { schedule.addedNodeCount += maxAddedNodeCount })
+	defer schedule.withLock(func() { schedule.addedNodeCount -= maxAddedNodeCount })
 	added := schedule.addNodesWithGroups(12, true)
 	sleepDuringFault(random)
 	change := placement.Change{Remove: listNames(added...), AcceptsDataLoss: true, IsSilent: map[clustermap.NodeIndex]bool{}}
