@@ -32,7 +32,7 @@ func TestDescriptorShortageIsNoDiskFailure(t *testing.T) {
 	local := openStore(t, blobs, placementtest.CreateMap(t, 3, 3))
 	isExhausted.Store(true)
 	defer isExhausted.Store(false)
-	_, err = local.StageReplica(true)
+	_, err = local.StageReplica(blobstore.StageOptions{IsInterruptible: true})
 	if status := wire.GetStatus(err); status.String() != "out_of_resources" {
 		t.Errorf("status=%v err=%v, expected out_of_resources", status, err)
 	}

@@ -21,9 +21,8 @@ type StagedReplica struct {
 }
 
 // StageReplica starts a replica. The caller ends it with Seal or Cancel.
-// isInterruptible is that of blobstore.Store.StageReplica.
-func (local *Store) StageReplica(isInterruptible bool) (*StagedReplica, error) {
-	staged, err := local.Blobs.StageReplica(isInterruptible)
+func (local *Store) StageReplica(options blobstore.StageOptions) (*StagedReplica, error) {
+	staged, err := local.Blobs.StageReplica(options)
 	if err != nil {
 		return nil, translateError(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -116,8 +117,10 @@ func (upload *stagedUpload) discardChunks() {
 }
 
 // AppendUpload stages one chunk of an upload.
-func (local *Store) AppendUpload(key UploadKey, chunkIndex int, chunk []byte) error {
-	stageReplica := func() (*StagedReplica, error) { return local.StageReplica(false) }
+func (local *Store) AppendUpload(key UploadKey, chunkIndex int, chunk []byte, isS3Journal bool) error {
+	stageReplica := func() (*StagedReplica, error) {
+		return local.StageReplica(blobstore.StageOptions{IsS3Journal: isS3Journal})
+	}
 	upload, err := local.uploads.openUpload(key, time.Now().Add(UploadLeaseDuration), stageReplica)
 	if err != nil {
 		return err

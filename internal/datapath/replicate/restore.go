@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -146,7 +147,9 @@ func (replicator *Replicator) copyVideo(
 		defer span.Release()
 		return runWrite(func() error { return replicator.Local.PutReplica(id, span.Chunks[0]) })
 	}
-	replica, err := replicator.Local.StageReplica(true)
+	replica, err := replicator.Local.StageReplica(blobstore.StageOptions{
+		IsInterruptible: true, IsS3Journal: id.GetMediaType() == videoid.MediaTypeS3Journal,
+	})
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (uploader *Uploader) runTransfers(
 		previousBytes := source.sizeBytes
 		err := store(current)
 		failures := current.getFailures()
-		hasFullNode := uploader.groups.recordFullNodes(failures)
+		hasFullNode := uploader.getGroupSampler(source).recordFullNodes(failures)
 		if err == nil {
 			return nil
 		}

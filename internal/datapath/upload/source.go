@@ -26,6 +26,7 @@ type chunkSource struct {
 	body         io.Reader
 	buffers      *buffer.Pool
 	replayBudget *semaphore.Weighted
+	isS3Journal  bool
 	// beforeRead, if set, can interrupt getChunk with an error. A later call continues.
 	beforeRead func() error
 

@@ -98,7 +98,7 @@ func (target *target) performStep(request *wire.WriteReplicaRequest) error {
 	case wire.WriteStepWhole:
 		return target.local.PutReplica(request.ID, request.Data)
 	case wire.WriteStepAppend:
-		return target.local.AppendUpload(request.UploadKey, request.ChunkIndex, request.Data)
+		return target.local.AppendUpload(request.UploadKey, request.ChunkIndex, request.Data, request.IsS3Journal)
 	case wire.WriteStepSeal:
 		return target.local.SealUpload(request.UploadKey, request.ID)
 	default:

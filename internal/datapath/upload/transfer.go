@@ -75,7 +75,7 @@ func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.
 		return err
 	}
 	request, budget := wire.WriteReplicaRequest{Step: wire.WriteStepSeal, UploadKey: transfer.key}, transfer.uploader.budget
-	if transfer.source.sizeBytes >= videoid.ChunkBytes || transfer.isImport || transfer.uploader.groups.hasFullTarget(transfer.destination) {
+	if transfer.source.sizeBytes >= videoid.ChunkBytes || transfer.isImport || transfer.uploader.getGroupSampler(transfer.source).hasFullTarget(transfer.destination) {
 		err = transfer.stageChunks(ctx)
 	} else if err = budget.acquireChunk(ctx); err == nil {
 		defer budget.retained.Release(1)
@@ -140,6 +140,7 @@ func (transfer *transfer) startChunk(ctx context.Context, index int, sent chunk)
 	transfer.applyEvent(func(now time.Time) { slots = transfer.machine.startChunk(progress, now) })
 	appendStep := &step{destination: transfer.destination, calls: &transfer.appendCalls, request: wire.WriteReplicaRequest{
 		Step: wire.WriteStepAppend, UploadKey: transfer.key, ChunkIndex: index, Data: sent.data, Owner: sent.owner,
+		IsS3Journal: transfer.source.isS3Journal,
 	}}
 	appendStep.handleOutcome = func(received outcome) {
 		transfer.applyEvent(func(now time.Time) { transfer.machine.handleAppendOutcome(progress, received, now) })

@@ -53,11 +53,13 @@ type Options struct {
 // Uploader takes uploads as a gateway, and stores them as a target. It is safe for concurrent use.
 type Uploader struct {
 	Options
-	groups      *groupSampler
-	aborts      *abortQueue
-	budget      chunkBudget
-	buffers     buffer.Pool
-	uploadCount atomic.Int32
+	groups *groupSampler
+	// journalGroups is separate because a node that is full for other videos still stores the S3 journal in its reserve.
+	journalGroups *groupSampler
+	aborts        *abortQueue
+	budget        chunkBudget
+	buffers       buffer.Pool
+	uploadCount   atomic.Int32
 }
 
 // NewUploader returns an Uploader, and registers its handlers.
@@ -67,7 +69,10 @@ func NewUploader(options Options) (*Uploader, error) {
 		return nil, err
 	}
 	registerTarget(options.Network, options.Local)
-	return &Uploader{Options: options, groups: newGroupSampler(options.Network, aborts), aborts: aborts, budget: newChunkBudget()}, nil
+	return &Uploader{
+		Options: options, aborts: aborts, budget: newChunkBudget(),
+		groups: newGroupSampler(options.Network, aborts), journalGroups: newGroupSampler(options.Network, aborts),
+	}, nil
 }
 
 // RetryAborts deletes the videos of refused uploads until ctx ends.
@@ -91,24 +96,26 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	if uploadCount > maxUploadCount {
 		return videoid.ID{}, fmt.Errorf("%w: maxUploadCount=%d", wire.ErrOverloaded, maxUploadCount)
 	}
-	// This call refuses an upload before its body is read. The group is drawn again afterwards, because the
-	// first chunk may take minutes.
-	if _, err := uploader.groups.drawGroup(ctx); err != nil {
-		return videoid.ID{}, err
-	}
 	source := uploader.openSource(body)
 	defer source.releaseChunks()
+	source.isS3Journal = mediaType == videoid.MediaTypeS3Journal
+	groups := uploader.getGroupSampler(source)
+	// This call refuses an upload before its body is read. The group is drawn again afterwards, because the
+	// first chunk may take minutes.
+	if _, err := groups.drawGroup(ctx); err != nil {
+		return videoid.ID{}, err
+	}
 	if _, err := source.getChunk(0); err != nil {
 		return videoid.ID{}, err
 	}
-	drawn, err := uploader.groups.drawConnectedGroup(ctx)
+	drawn, err := groups.drawConnectedGroup(ctx)
 	if err != nil {
 		return videoid.ID{}, err
 	}
 	var id videoid.ID
 	var undeletedIDs, retainedIDs []videoid.ID
 	receiversByID := map[videoid.ID][]clustermap.NodeIndex{}
-	err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
+	err = uploader.runTransfers(ctx, drawn, source, groups.drawOtherGroup, func(current *transfer) (err error) {
 		if id, err = current.publishVideo(ctx, mediaType); err == nil || id == (videoid.ID{}) {
 			return err
 		}
@@ -135,6 +142,13 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 
 func (uploader *Uploader) openSource(body io.Reader) *chunkSource {
 	return &chunkSource{body: body, buffers: &uploader.buffers, replayBudget: uploader.budget.replay}
+}
+
+func (uploader *Uploader) getGroupSampler(source *chunkSource) *groupSampler {
+	if source.isS3Journal {
+		return uploader.journalGroups
+	}
+	return uploader.groups
 }
 
 // publishVideo sends the body, issues its ID, and makes the video durable under it. It returns an issued ID even with an error.

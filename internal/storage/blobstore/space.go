@@ -55,6 +55,9 @@ type freeSpace struct {
 	replicaBytes    int64 // unreservedBytes less the space that demotion needs
 	fragmentBytes   int64 // unreservedBytes plus a quarter of the reserve
 	grantedBytes    int64 // unreservedBytes plus three quarters, for a fragment that reserveArbiter has selected
+	// journalBytes is replicaBytes plus half of the reserve, for a replica of the S3 journal. An S3 delete frees
+	// nothing until its segment is stored.
+	journalBytes int64
 }
 
 // divideSpace applies to a limit or to a file system, in which the demotion of the node's replicas would
@@ -68,6 +71,7 @@ func divideSpace(totalBytes, availableBytes, demotionBytes int64) freeSpace {
 		replicaBytes:    unreservedBytes - demotionBytes,
 		fragmentBytes:   unreservedBytes + min(demotionBytes, reserveBytes/4),
 		grantedBytes:    unreservedBytes + min(demotionBytes, reserveBytes*3/4),
+		journalBytes:    unreservedBytes - demotionBytes + reserveBytes/2,
 	}
 }
 
@@ -75,6 +79,7 @@ func (free freeSpace) intersect(other freeSpace) freeSpace {
 	return freeSpace{
 		min(free.unreservedBytes, other.unreservedBytes), min(free.replicaBytes, other.replicaBytes),
 		min(free.fragmentBytes, other.fragmentBytes), min(free.grantedBytes, other.grantedBytes),
+		min(free.journalBytes, other.journalBytes),
 	}
 }
 
@@ -147,9 +152,11 @@ func (set *volumeSet) measureFreeSpace(target *volume) freeSpace {
 	return divideSpace(limitBytes, limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).intersect(fileSystemSpace)
 }
 
-// getFreeBytes returns the bytes up to which records of a kind are admitted.
+// getFreeBytes returns the bytes up to which records of a kind are admitted. hasGrant admits more from the reserve.
 func (free freeSpace) getFreeBytes(kind Kind, hasGrant bool) int64 {
 	switch {
+	case kind == KindReplica && hasGrant:
+		return free.journalBytes
 	case kind == KindReplica:
 		return free.replicaBytes
 	case kind == KindFragment && hasGrant:

@@ -115,7 +115,7 @@ func TestLimitOverflowsThenRefuses(t *testing.T) {
 			t.Fatalf("class=%s usedBytes=%d limitBytes=%d usage=%+v", name, usedBytes, limitBytes, harness.GetUsage())
 		}
 	}
-	_, err := harness.StageReplica(false)
+	_, err := harness.StageReplica(blobstore.StageOptions{})
 	storetest.ExpectError(t, err, blobstore.ErrFull)
 	storetest.PutRecords(t, harness, records[0], storetest.NewRecord(0, blobstore.KindCommitMarker, 0), storetest.NewRecord(1, blobstore.KindTombstone, 0))
 

@@ -22,6 +22,7 @@ var errStagingEnded = fmt.Errorf("%w: the staged replica is already committed or
 // stagedReplica writes its blocks once, into a blob file that Commit publishes with a link record.
 type stagedReplica struct {
 	store     *DiskStore
+	options   StageOptions
 	isAborted atomic.Bool
 
 	mutex      sync.Mutex
@@ -43,20 +44,34 @@ type blobWriter struct {
 	unsyncedBytes int
 	syncErr       error // Permanent, because a failed fsync may have lost pages that the next one does not report.
 	writesInline  bool  // on the caller's goroutine
+	hasGrant      bool  // that of freeSpace.getFreeBytes
 }
 
 // StageReplica implements Store.
-func (store *DiskStore) StageReplica(isInterruptible bool) (Staged, error) {
-	blob, err := store.createBlob(nil, videoid.ChunkBytes)
+func (store *DiskStore) StageReplica(options StageOptions) (Staged, error) {
+	staged := &stagedReplica{store: store, options: options, pieceBytes: map[int64]int64{}}
+	blob, err := staged.createBlob(nil, videoid.ChunkBytes)
 	if err != nil {
 		return nil, fmt.Errorf("stage replica: %w", err)
 	}
-	blob.writesInline = !isInterruptible
-	return &stagedReplica{store: store, blob: blob, pieceBytes: map[int64]int64{}}, nil
+	staged.blob, blob.writesInline = blob, !options.IsInterruptible
+	return staged, nil
+}
+
+// createBlob uses the reserve only if no volume other than excluded has requiredBytes outside it.
+func (staged *stagedReplica) createBlob(excluded *volume, requiredBytes int64) (*blobWriter, error) {
+	blob, err := staged.store.createBlob(excluded, requiredBytes, false)
+	if errors.Is(err, ErrFull) && staged.options.IsS3Journal {
+		blob, err = staged.store.createBlob(excluded, requiredBytes, true)
+	}
+	if err == nil {
+		blob.hasGrant = staged.options.IsS3Journal
+	}
+	return blob, err
 }
 
 // createBlob chooses the emptiest volume other than excluded that has free space, fast before capacity.
-func (store *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blobWriter, error) {
+func (store *DiskStore) createBlob(excluded *volume, requiredBytes int64, hasGrant bool) (*blobWriter, error) {
 	set, err := store.getVolumes()
 	if err != nil {
 		return nil, err
@@ -71,7 +86,8 @@ func (store *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blob
 			continue
 		}
 		err = ErrFull
-		if freeBytes := set.measureFreeSpace(volume).replicaBytes - volume.space.pendingBytes.Load(); volume != excluded && freeBytes > chosenFreeBytes {
+		freeBytes := set.measureFreeSpace(volume).getFreeBytes(KindReplica, hasGrant) - volume.space.pendingBytes.Load()
+		if volume != excluded && freeBytes > chosenFreeBytes {
 			chosen, chosenFreeBytes = volume, freeBytes
 		}
 	}
@@ -98,7 +114,7 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 	if err := cmp.Or(volume.checkHealthy(), volume.checkWritable(), writer.syncErr); err != nil {
 		return err
 	}
-	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).replicaBytes) {
+	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).getFreeBytes(KindReplica, writer.hasGrant)) {
 		return fmt.Errorf("directory=%q: %w", volume.path, ErrFull)
 	}
 	writer.pendingBytes += storedBytes
@@ -208,7 +224,7 @@ func (staged *stagedReplica) writeWithOverflow(data []byte, offset int64) error 
 	if !errors.Is(err, ErrFull) {
 		return err
 	}
-	target, err := staged.store.createBlob(staged.blob.volume, staged.blob.pendingBytes+getStoredBytes(int64(len(data))))
+	target, err := staged.createBlob(staged.blob.volume, staged.blob.pendingBytes+getStoredBytes(int64(len(data))))
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func TestLargeReplicaIsSyncedWhileStaged(t *testing.T) {
 			}
 			return nil
 		}))
-		staged, err := harness.StageReplica(false)
+		staged, err := harness.StageReplica(blobstore.StageOptions{})
 		harness.expectSuccess(err)
 		chunk := make([]byte, videoid.ChunkBytes)
 		for range 40 << 20 / videoid.ChunkBytes {

@@ -229,8 +229,8 @@ func TestBlockedStagingBlocksNeitherAbortNorRepair(t *testing.T) {
 	t.Parallel()
 	disk := &observedDisk{}
 	harness := newMemoryHarness(t, disk.wrapFileSystem, func(options *blobstore.Options) { options.MaxStallDuration = time.Second })
-	upload, uploadErr := harness.StageReplica(false)
-	repair, repairErr := harness.StageReplica(true)
+	upload, uploadErr := harness.StageReplica(blobstore.StageOptions{})
+	repair, repairErr := harness.StageReplica(blobstore.StageOptions{IsInterruptible: true})
 	harness.expectSuccess(errors.Join(uploadErr, repairErr))
 	disk.stallDirectory(t, "/data/fast", false)
 	go func() { _ = upload.WriteAt(make([]byte, 8192), 0) }()

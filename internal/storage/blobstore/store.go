@@ -214,9 +214,7 @@ type Store interface {
 	// later Puts of them return ErrDeleted. Put does not retain the payloads.
 	Put(records []Record) []error
 	// StageReplica starts a large replica that is streamed before its ID is known.
-	// Only if isInterruptible does a write that a stalled disk blocks return when the volume fails. That costs a
-	// goroutine switch per write, which only a caller that other work waits for needs.
-	StageReplica(isInterruptible bool) (Staged, error)
+	StageReplica(options StageOptions) (Staged, error)
 	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
 	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
 	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
@@ -273,6 +271,15 @@ type Store interface {
 	ListDisks() []Disk
 	// GetDiskBacklog returns the disk time of the clients' waiting requests, as the mean of the capacity disks. It takes no lock.
 	GetDiskBacklog() time.Duration
+}
+
+// StageOptions are the options of Store.StageReplica.
+type StageOptions struct {
+	// Only if IsInterruptible does a write that a stalled disk blocks return when the volume fails. That costs a
+	// goroutine switch per write, which only a caller that other work waits for needs.
+	IsInterruptible bool
+	// IsS3Journal lets the replica use a part of the reserve, as Put does for videoid.MediaTypeS3Journal.
+	IsS3Journal bool
 }
 
 // Staged is a replica under construction. It is invisible until Commit, and a crash removes it.

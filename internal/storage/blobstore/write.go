@@ -157,6 +157,9 @@ func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex
 			volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true)
 		}
 	}
+	if record.Kind == KindReplica && errors.Is(err, ErrFull) && record.ID.GetMediaType() == videoid.MediaTypeS3Journal {
+		volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true)
+	}
 	if err != nil {
 		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), newHeader.length, err)
 	}

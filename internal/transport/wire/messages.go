@@ -196,6 +196,8 @@ type WriteReplicaRequest struct {
 	ReservedByte uint8
 	// IsNewVideo has a target refuse the replica if a demotion has overtaken it. Release 0.4.0 ignores it.
 	IsNewVideo bool
+	// IsS3Journal lets an append, which has no ID, use a part of the disk's reserve. Release 0.5.0 ignores it.
+	IsS3Journal bool
 
 	Owner *buffer.Buffer `msg:"-"`
 }

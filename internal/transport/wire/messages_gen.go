@@ -4910,8 +4910,8 @@ func (z *Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, (z.UploadKey)[:])
 	o = msgp.AppendBytes(o, (z.ID)[:])
@@ -4927,6 +4927,7 @@ func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, z.ReservedByte)
 	o = msgp.AppendBool(o, z.IsNewVideo)
+	o = msgp.AppendBool(o, z.IsS3Journal)
 	return
 }
 
@@ -5068,6 +5069,14 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsS3Journal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsS3Journal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5082,7 +5091,7 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReplicaRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.ArrayHeaderSize + (len(z.ReservedList) * (msgp.Int32Size)) + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.ArrayHeaderSize + (len(z.ReservedList) * (msgp.Int32Size)) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -108,7 +108,7 @@ func (response *ReadShardsResponse) Release() {
 
 // AppendTo implements PayloadMessage.
 func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 9)
+	appendArrayHeader(vector, 10)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(request.Step))
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.UploadKey[:])
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.ID[:])
@@ -122,6 +122,7 @@ func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
 	}
 	vector.Fields = msgp.AppendUint8(vector.Fields, request.ReservedByte)
 	vector.Fields = msgp.AppendBool(vector.Fields, request.IsNewVideo)
+	vector.Fields = msgp.AppendBool(vector.Fields, request.IsS3Journal)
 }
 
 // SetOwner implements PayloadMessage.

@@ -20,7 +20,7 @@ type stagedReplica struct {
 }
 
 // StageReplica implements blobstore.Store.
-func (store *Store) StageReplica(bool) (blobstore.Staged, error) {
+func (store *Store) StageReplica(blobstore.StageOptions) (blobstore.Staged, error) {
 	if err := store.checkRunning(); err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func ExpectRecords(t T, store blobstore.Store, records ...blobstore.Record) {
 
 // StageContent writes content to a new staged replica, last chunk first.
 func StageContent(store blobstore.Store, content []byte) (blobstore.Staged, error) {
-	staged, err := store.StageReplica(false)
+	staged, err := store.StageReplica(blobstore.StageOptions{})
 	for offset := (len(content) - 1) / videoid.ChunkBytes * videoid.ChunkBytes; offset >= 0 && err == nil; offset -= videoid.ChunkBytes {
 		if err = staged.WriteAt(content[offset:min(offset+videoid.ChunkBytes, len(content))], int64(offset)); err != nil {
 			staged.Abort()

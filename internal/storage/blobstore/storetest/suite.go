@@ -260,7 +260,7 @@ func checkStaging(suite *suiteCase) {
 func checkInvalidStaging(suite *suiteCase) {
 	record := NewLargeReplica(1, 2*videoid.ChunkBytes)
 	for _, offset := range []int64{0, videoid.ChunkBytes} { // One of the two chunks is missing.
-		staged, err := suite.StageReplica(true)
+		staged, err := suite.StageReplica(blobstore.StageOptions{IsInterruptible: true})
 		ExpectError(suite, err, nil)
 		ExpectError(suite, staged.WriteAt([]byte{1}, 4096), blobstore.ErrInvalid)
 		ExpectError(suite, staged.WriteAt(record.Payload[:videoid.ChunkBytes], offset), nil)

@@ -1,0 +1,66 @@
+package blobstore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+func newJournalReplica(videoNumber, sizeBytes int) blobstore.Record {
+	id, content := videotest.GenerateVideo(uint64(videoNumber), 0, sizeBytes)
+	id = videotest.NewSigner().Issue(videoid.Fields{
+		MediaType: videoid.MediaTypeS3Journal, SizeBytes: int64(sizeBytes), RootDigest: id.GetRootDigest(), CreatedAt: time.Unix(900_000_000, 0),
+	})
+	return blobstore.Record{Key: blobstore.Key{ID: id}, Payload: content}
+}
+
+func stageJournalReplica(store blobstore.Store, record blobstore.Record) error {
+	staged, err := store.StageReplica(blobstore.StageOptions{IsS3Journal: true})
+	if err != nil {
+		return err
+	}
+	defer staged.Abort()
+	if err := staged.WriteAt(record.Payload, 0); err != nil {
+		return err
+	}
+	return staged.Commit(record.ID, nil)
+}
+
+func TestS3JournalUsesHalfOfTheReserve(t *testing.T) {
+	const limitBytes, reserveBytes, segmentBytes = 16 << 20, 1 << 20, 20_000
+	for name, test := range map[string]struct {
+		storeReplica func(blobstore.Store, blobstore.Record) error
+		// unusedBytes is the part of the half that the method may leave free.
+		unusedBytes int64
+	}{
+		"put": {func(store blobstore.Store, record blobstore.Record) error {
+			return store.Put([]blobstore.Record{record})[0]
+		}, 2 * segmentBytes},
+		"staged": {stageJournalReplica, videoid.ChunkBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness := newMemoryHarness(t, func(options *blobstore.Options) {
+				options.FastLimitBytes, options.CapacityLimitBytes = limitBytes, 1<<20
+			})
+			harness.fillStore(blobstore.KindReplica)
+			var records []blobstore.Record
+			for {
+				record := newJournalReplica(len(records), segmentBytes)
+				if err := test.storeReplica(harness, record); err != nil {
+					storetest.ExpectError(t, err, blobstore.ErrFull)
+					break
+				}
+				records = append(records, record)
+			}
+			storetest.ExpectRecords(t, harness, records...)
+			if freeBytes := limitBytes - harness.GetUsage().Fast.AllocatedBytes; freeBytes < reserveBytes/2-4096 || freeBytes > reserveBytes/2+test.unusedBytes {
+				t.Errorf("freeBytes=%d, expected half of reserveBytes=%d", freeBytes, reserveBytes)
+			}
+			storetest.ExpectError(t, harness.Put(storetest.NewRecords(1<<20, 1, blobstore.KindReplica, 100))[0], blobstore.ErrFull)
+		})
+	}
+}
