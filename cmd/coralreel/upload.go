@@ -94,12 +94,19 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 		return err
 	}
 	defer files.Close()
+	batchCtx, stopBatch := context.WithCancelCause(command.Context())
+	defer stopBatch(nil)
 	var log *resumeLog
 	if flags.resumePath != "" {
-		if log, err = openResumeLog(command.Context(), flags.resumePath, cluster); err != nil {
+		if log, err = openResumeLog(command.Context(), flags.resumePath, cluster, stopBatch); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, log.Close()) }()
+		defer func() {
+			if err == nil && command.Context().Err() == nil {
+				err = context.Cause(batchCtx) // Only the last files were not recorded.
+			}
+			err = errors.Join(err, log.Close())
+		}()
 	}
 	// An aborted upload may be stored all the same, and its ID would never be printed.
 	uploadCtx, abort := context.WithCancel(context.WithoutCancel(command.Context()))
@@ -139,5 +146,5 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 			return printErr
 		},
 		errorOutput: progress.wrapOutput(command.ErrOrStderr()),
-	}.run(command.Context())
+	}.run(batchCtx)
 }

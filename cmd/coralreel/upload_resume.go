@@ -26,15 +26,17 @@ type resumeLog struct {
 	file      *os.File
 	cluster   *client.Client
 	idsByPath map[string][]videoid.ID // Of earlier runs, oldest first. Each path is a result of resolveParentDirectory.
+	// reportWriteFailure receives the error of a video that is stored, but not recorded.
+	reportWriteFailure func(error)
 }
 
 // openResumeLog creates the file at path if it is missing. The caller closes the result.
-func openResumeLog(ctx context.Context, path string, cluster *client.Client) (*resumeLog, error) {
+func openResumeLog(ctx context.Context, path string, cluster *client.Client, reportWriteFailure func(error)) (*resumeLog, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600) // IDs are credentials.
 	if err != nil {
 		return nil, err
 	}
-	log := &resumeLog{file: file, cluster: cluster, idsByPath: map[string][]videoid.ID{}}
+	log := &resumeLog{file: file, cluster: cluster, idsByPath: map[string][]videoid.ID{}, reportWriteFailure: reportWriteFailure}
 	if err = log.loadVideos(); err == nil {
 		err = log.checkCluster(ctx)
 	}
@@ -140,7 +142,7 @@ func (log *resumeLog) uploadOnce(ctx context.Context, file uploadFile, contentTy
 	}
 	// The line break comes first, so that a truncated line cannot damage the next one.
 	if _, err := fmt.Fprintf(log.file, "\n%s %d %d %q", video.ID, file.sizeBytes, file.modifiedAt.UnixNano(), path); err != nil {
-		return client.Video{}, fmt.Errorf("uploaded as id=%s, but not recorded: %w", video.ID, err)
+		log.reportWriteFailure(fmt.Errorf("--resume lacks some stored videos, whose files the next run uploads again: %w", err))
 	}
 	return video, nil
 }

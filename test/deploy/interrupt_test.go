@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -113,5 +115,35 @@ func TestInterruptedUploadReportsTheIDsThatItsBlockedOutputCannotTake(t *testing
 		if !strings.Contains(reported.String(), id) {
 			t.Fatalf("id=%s is stored, but was not reported", id)
 		}
+	}
+}
+
+func TestUploadStopsAndPrintsEveryStoredIDWhenItsResumeFileIsFull(t *testing.T) {
+	const maxStoredCount = 4
+	cluster := testcluster.Deploy(t, testcluster.Options{})
+	prlimitPath, err := exec.LookPath("prlimit")
+	testcluster.Require(t, err)
+	var printedIDs []string
+	for _, fileCount := range []int{1, 40} {
+		inputDirectory := t.TempDir()
+		for index := range fileCount {
+			testcluster.Require(t, os.WriteFile(filepath.Join(inputDirectory, fmt.Sprint(index)), []byte("video"), 0o600))
+		}
+		command := cluster.NewCommand("upload", "--concurrency", "2", "--resume", filepath.Join(t.TempDir(), "progress"), inputDirectory)
+		// The resume file has room for its header, and for no entry.
+		command.Args = append([]string{prlimitPath, "--fsize=64", command.Path}, command.Args[1:]...)
+		command.Path = prlimitPath
+		var stdout, stderr bytes.Buffer
+		command.Stdout, command.Stderr = &stdout, &stderr
+		if err := command.Run(); command.ProcessState.ExitCode() != 1 || !strings.Contains(stderr.String(), syscall.EFBIG.Error()) {
+			t.Errorf("fileCount=%d err=%v stderr=%q, expected exitCode=1 and the error of the write", fileCount, err, &stderr)
+		}
+		printedIDs = append(printedIDs, strings.Fields(stdout.String())...)
+	}
+	storedIDs := strings.Fields(cluster.Run("list"))
+	slices.Sort(storedIDs)
+	slices.Sort(printedIDs)
+	if !slices.Equal(storedIDs, printedIDs) || len(storedIDs) < 2 || len(storedIDs) > maxStoredCount {
+		t.Errorf("storedIDs=%q printedIDs=%q, expected equal lists of 2 to %d", storedIDs, printedIDs, maxStoredCount)
 	}
 }
