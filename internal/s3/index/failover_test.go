@@ -134,7 +134,8 @@ func TestFirstPollRefusesAFormerPrimary(t *testing.T) {
 			defer f.putObject("key", "text")
 			return dumpTables(t, f.database)
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), 2*readTimeout)
+		// The gateway moves to the new primary only afterwards, whose takeover lasts longer than this.
+		ctx, cancel := context.WithTimeout(t.Context(), readLeaseDuration)
 		defer cancel()
 		requireError(t, f.openReader(formerPrimary{reader.database}).pollHead(ctx), ErrStaleDatabase)
 		requireSuccess(t, ctx.Err())

@@ -131,6 +131,10 @@ func (s *storage) checkMarkers(ctx context.Context, markerIDs []string, checkVid
 	return cmp.Or(staleErr, unreadableErr, errRetiredMarker)
 }
 
+// staleMarkTimeout limits the wait for the mark, during which the gateway does not move to the next host. Without the
+// mark, the other gateways refuse the database when their read leases end.
+const staleMarkTimeout = time.Second
+
 // markStaleIf makes every gateway refuse the database if isStale holds for its current head. The transaction
 // keeps both statements on one server during a failover.
 func (s *storage) markStaleIf(ctx context.Context, isStale func(head) bool) error {
@@ -144,6 +148,7 @@ func (s *storage) markStaleIf(ctx context.Context, isStale func(head) bool) erro
 			return err
 		}
 		staleErr = ErrStaleDatabase
+		time.AfterFunc(staleMarkTimeout, cancel)
 		_, err = q.Execute(ctx, "UPDATE s3_head SET is_stale = TRUE WHERE database_id = ?", current.databaseID)
 		return err
 	})
