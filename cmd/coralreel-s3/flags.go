@@ -57,18 +57,23 @@ func (flags *globalFlags) readToken(command *cobra.Command, loaded *settings.Set
 
 // buildIndexOptions returns the options of a process that is not a gateway. Its Store is an index.ClientStore.
 func (flags *globalFlags) buildIndexOptions(command *cobra.Command, loaded *settings.Settings) (index.Options, error) {
-	token, err := flags.readToken(command, loaded)
+	options, err := flags.buildOptionsWithoutKey(command, loaded)
 	if err != nil {
 		return index.Options{}, err
 	}
 	namesKey, err := loaded.ReadSecret(settings.NamesKeyFile)
+	options.NamesKey = []byte(namesKey)
+	return options, err
+}
+
+func (flags *globalFlags) buildOptionsWithoutKey(command *cobra.Command, loaded *settings.Settings) (index.Options, error) {
+	token, err := flags.readToken(command, loaded)
 	if err != nil {
 		return index.Options{}, err
 	}
 	storeClient, err := loaded.NewClient(token)
 	return index.Options{
 		Database:        loaded.Database,
-		NamesKey:        []byte(namesKey),
 		Store:           index.ClientStore{Client: storeClient},
 		CacheBytes:      int(loaded.CacheBytes),
 		CollectionDelay: loaded.CollectionDelay.Duration,

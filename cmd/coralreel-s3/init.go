@@ -38,8 +38,7 @@ func newInitCommand(flags *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		generatedPaths := listMissingSecrets(loaded)
-		if err := loaded.CreateMissingSecrets(); err != nil {
+		if err := flags.generateSecrets(command, loaded); err != nil {
 			return err
 		}
 		options, err := flags.buildIndexOptions(command, loaded)
@@ -50,12 +49,6 @@ func newInitCommand(flags *globalFlags) *cobra.Command {
 		if errors.Is(err, index.ErrInitialized) && *allowsExisting {
 			return nil
 		}
-		if errors.Is(err, index.ErrWrongKey) || errors.Is(err, index.ErrJournalExists) {
-			// The existing index has other secrets, which the generated files would be mistaken for.
-			for _, path := range generatedPaths {
-				err = errors.Join(err, os.Remove(path), fmt.Errorf("restore path=%q from a backup or another gateway", path))
-			}
-		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Created the index. Back up names.key in %s: no name can be recovered without it.\n",
 				loaded.SecretsDirectory)
@@ -63,6 +56,36 @@ func newInitCommand(flags *globalFlags) *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// generateSecrets creates the missing files, unless an existing index has other secrets, which they would be mistaken
+// for. It checks that first: to delete them afterwards could take the key of an index that a concurrent init has created.
+func (flags *globalFlags) generateSecrets(command *cobra.Command, loaded *settings.Settings) error {
+	if len(listMissingSecrets(loaded)) == 0 {
+		return nil
+	}
+	options, err := flags.buildOptionsWithoutKey(command, loaded)
+	if err != nil {
+		return err
+	}
+	namesKey, err := loaded.ReadSecret(settings.NamesKeyFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		namesKey = settings.GenerateSecret() // It matches no index.
+	} else if err != nil {
+		return err
+	}
+	options.NamesKey = []byte(namesKey)
+	switch err = index.CheckUninitialized(command.Context(), options); {
+	case err == nil || errors.Is(err, index.ErrInitialized):
+		return loaded.CreateMissingSecrets()
+	case errors.Is(err, index.ErrWrongKey) || errors.Is(err, index.ErrJournalExists):
+		if paths := listMissingSecrets(loaded); len(paths) > 0 {
+			return errors.Join(err, fmt.Errorf("restore paths=%q from a backup or another gateway", paths))
+		}
+		return nil // A concurrent init has created them.
+	default:
+		return err
+	}
 }
 
 func listMissingSecrets(loaded *settings.Settings) (paths []string) {

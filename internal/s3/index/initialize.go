@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,18 +61,18 @@ func (w *writer) withdrawIfNotAlone(ctx context.Context) error {
 		deletionErr, dropErr)
 }
 
-func (s *storage) initializeDatabase(ctx context.Context) error {
-	requireNoIndex := func(q sqldb.Querier) error {
-		switch _, err := readVerifiedHead(ctx, q, s.key); {
-		case err == nil || errors.Is(err, errEarlierSchema):
-			return ErrInitialized
-		case errors.Is(err, ErrNotInitialized):
-			return nil
-		default:
-			return err
-		}
+// CheckUninitialized returns the error with which Initialize would refuse the database or the store.
+func CheckUninitialized(ctx context.Context, options Options) error {
+	opened, err := openStorage(options, sqldb.OpenOrCreate)
+	if err != nil {
+		return err
 	}
-	if err := requireNoIndex(s.database); err != nil {
+	defer opened.database.Close()
+	return opened.checkUninitialized(ctx)
+}
+
+func (s *storage) checkUninitialized(ctx context.Context) error {
+	if err := s.requireNoIndex(ctx, s.database); err != nil {
 		return err
 	}
 	for video, err := range s.store.List(ctx) {
@@ -79,11 +80,30 @@ func (s *storage) initializeDatabase(ctx context.Context) error {
 			return err
 		}
 		if video.ContentType == videoid.ContentTypeS3Journal {
-			return ErrJournalExists
+			// A concurrent Initialize of this database may have started that journal.
+			return cmp.Or(s.requireNoIndex(ctx, s.database), ErrJournalExists)
 		}
 	}
-	return s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
-		if err := requireNoIndex(q); err != nil {
+	return nil
+}
+
+func (s *storage) requireNoIndex(ctx context.Context, q sqldb.Querier) error {
+	switch _, err := readVerifiedHead(ctx, q, s.key); {
+	case err == nil || errors.Is(err, errEarlierSchema):
+		return ErrInitialized
+	case errors.Is(err, ErrNotInitialized):
+		return nil
+	default:
+		return err
+	}
+}
+
+func (s *storage) initializeDatabase(ctx context.Context) error {
+	if err := s.checkUninitialized(ctx); err != nil {
+		return err
+	}
+	err := s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		if err := s.requireNoIndex(ctx, q); err != nil {
 			return err
 		}
 		if err := replaceSchema(ctx, q, s.key); err != nil {
@@ -91,4 +111,9 @@ func (s *storage) initializeDatabase(ctx context.Context) error {
 		}
 		return insertHead(ctx, q, headState{IndexID: generateID(), OwnerID: noOwnerID})
 	})
+	if err != nil {
+		// PostgreSQL reports the tables of a concurrent Initialize as a duplicate key.
+		return cmp.Or(s.requireNoIndex(ctx, s.database), err)
+	}
+	return nil
 }

@@ -30,6 +30,9 @@ func (s *Settings) ReadSecret(fileName string) (string, error) {
 	return lines[0], nil
 }
 
+// GenerateSecret returns a new value for NamesKeyFile or RootSecretFile.
+func GenerateSecret() string { return rand.Text() + rand.Text() }
+
 // CreateMissingSecrets generates NamesKeyFile and RootSecretFile. It never replaces a file.
 func (s *Settings) CreateMissingSecrets() error {
 	for _, fileName := range []string{NamesKeyFile, RootSecretFile} {
@@ -40,7 +43,7 @@ func (s *Settings) CreateMissingSecrets() error {
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintln(file, rand.Text()+rand.Text())
+		_, err = fmt.Fprintln(file, GenerateSecret())
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return errors.Join(err, os.Remove(file.Name()))
 		}
