@@ -43,7 +43,9 @@ the pin and released some replicas: the error says so. It needs the admin token.
 		if *keepsPins {
 			demoteVideo = releaseVideo
 		}
-		return runTierChanges(command, flags, ids, "demotions", demoteVideo)
+		return runTierChanges(command, flags, ids, "demotions", func(ctx context.Context, nodes *admin.Failover, id videoid.ID) error {
+			return nodes.Call(ctx, func(node *admin.Client) error { return demoteVideo(node, ctx, id) })
+		})
 	}
 	return command
 }
@@ -65,8 +67,12 @@ func computeTierChangeConcurrency(largestBytes int64) int {
 
 // runTierChanges applies change to the videos in parallel, and prints the results in argument order.
 func runTierChanges(command *cobra.Command, flags *clientFlags, ids []videoid.ID, noun string,
-	change func(*admin.Client, context.Context, videoid.ID) error) error {
-	cluster, err := flags.connectAdmin(command)
+	change func(context.Context, *admin.Failover, videoid.ID) error) error {
+	resolved, err := flags.resolveAdminTarget()
+	if err != nil {
+		return err
+	}
+	nodes, err := admin.NewFailover(command.Context(), resolved.AdminEndpoints, resolved.Token)
 	if err != nil {
 		return err
 	}
@@ -81,7 +87,7 @@ func runTierChanges(command *cobra.Command, flags *clientFlags, ids []videoid.ID
 		noun: noun, count: len(ids), concurrency: computeTierChangeConcurrency(largestBytes),
 		execute: func(ctx context.Context, index int) error {
 			defer progress.addBytes(ids[index].GetSizeBytes())
-			if err := change(cluster, ctx, ids[index]); err != nil {
+			if err := change(ctx, nodes, ids[index]); err != nil {
 				return fmt.Errorf("%s video %s: %w", command.Name(), ids[index].GetLabel(), err)
 			}
 			return nil

@@ -45,8 +45,8 @@ It needs the admin token.`,
 			return err
 		}
 		batches := planPromotionBatches(ids, admin.PromotionRequest{Regions: regions, Duration: durationText})
-		return runTierChanges(command, flags, ids, "promotions", func(cluster *admin.Client, ctx context.Context, id videoid.ID) error {
-			return batches[id].promoteVideo(ctx, cluster, id)
+		return runTierChanges(command, flags, ids, "promotions", func(ctx context.Context, nodes *admin.Failover, id videoid.ID) error {
+			return batches[id].promoteVideo(ctx, nodes, id)
 		})
 	}
 	return command
@@ -84,18 +84,26 @@ func planPromotionBatches(ids []videoid.ID, template admin.PromotionRequest) map
 	return batches
 }
 
-func (batch *promotionBatch) promoteVideo(ctx context.Context, cluster *admin.Client, id videoid.ID) error {
-	batch.sendOnce.Do(func() { batch.response, batch.err = cluster.Promote(ctx, batch.request) })
+func (batch *promotionBatch) promoteVideo(ctx context.Context, nodes *admin.Failover, id videoid.ID) error {
+	batch.sendOnce.Do(func() { batch.response, batch.err = sendPromotion(ctx, nodes, batch.request) })
 	response, err := batch.response, batch.err
 	// One ID of another cluster makes a node refuse the whole request.
 	statusError, isAnswered := errors.AsType[*client.StatusError](err)
 	if isAnswered && statusError.StatusCode == http.StatusBadRequest && len(batch.request.IDs) > 1 {
 		request := batch.request
 		request.IDs = []string{id.String()}
-		response, err = cluster.Promote(ctx, request)
+		response, err = sendPromotion(ctx, nodes, request)
 	}
 	if cause, hasFailed := response.Failures[id.String()]; hasFailed {
 		return errors.New(cause)
 	}
 	return err
+}
+
+func sendPromotion(ctx context.Context, nodes *admin.Failover, request admin.PromotionRequest) (response admin.PromotionResponse, err error) {
+	err = nodes.Call(ctx, func(node *admin.Client) (err error) {
+		response, err = node.Promote(ctx, request)
+		return err
+	})
+	return response, err
 }

@@ -41,3 +41,33 @@ func TestPromoteSharesRequestsAndIsolatesForeignID(t *testing.T) {
 		t.Errorf("promotedCount=%d, expected every video but the foreign one", promotedCount.Load())
 	}
 }
+
+func TestTierChangesContinueOnAnotherNode(t *testing.T) {
+	for _, commandName := range []string{"demote", "demote --keep-pins", "promote"} {
+		fixture := newAdminFixture(t, map[string]any{})
+		var ids []string
+		for index := range 2*maxPromotionBatchCount + 1 {
+			ids = append(ids, fixture.AddVideo([]byte{byte(index)}, "video/mp4"))
+		}
+		var stoppedHost atomic.Pointer[string]
+		var changeCount atomic.Int64
+		fixture.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			if request.Method == http.MethodPost {
+				stoppedHost.CompareAndSwap(nil, &request.Host)
+			}
+			if host := stoppedHost.Load(); host != nil && *host == request.Host {
+				panic(http.ErrAbortHandler)
+			}
+			if request.Method == http.MethodPost {
+				var body admin.PromotionRequest
+				_ = json.NewDecoder(request.Body).Decode(&body) // A demotion has no body.
+				changeCount.Add(int64(max(len(body.IDs), 1)))
+			}
+			_, _ = writer.Write([]byte("{}"))
+		})
+		fixture.checkOutput(commandName+" "+strings.Join(ids, " "), exitSuccess)
+		if changeCount.Load() != int64(len(ids)) {
+			t.Errorf("command=%q changeCount=%d expected=%d", commandName, changeCount.Load(), len(ids))
+		}
+	}
+}
