@@ -121,7 +121,7 @@ func newReadKeyCommand(flags *globalFlags) *cobra.Command {
 		}
 		values := index.BucketSettings{ReadKeys: bucket.ReadKeys}
 		if *shouldRotate {
-			values.ReadKeys = access.RotateReadKeys(values.ReadKeys)
+			values.ReadKeys = access.GenerateReadKeys()
 			update := &index.UpdateBucket{Name: bucket.Name, Fields: index.FieldReadKeys, Settings: values}
 			if _, err := names.Submit(command.Context(), index.Request{UpdateBucket: update}); err != nil {
 				return err

@@ -32,10 +32,8 @@ type ReadPath struct {
 	signature string
 }
 
-// RotateReadKeys returns a new read key, which signs, and the previous one, which stays valid.
-func RotateReadKeys(keys [][]byte) [][]byte {
-	return append([][]byte{[]byte(rand.Text() + rand.Text())}, keys[:min(len(keys), 1)]...)
-}
+// GenerateReadKeys returns the read keys of a new bucket, or of a rotation.
+func GenerateReadKeys() [][]byte { return [][]byte{[]byte(rand.Text() + rand.Text())} }
 
 // SignReadPath returns the escaped path of a URL.
 func SignReadPath(readKey []byte, p ReadPath) (string, error) {

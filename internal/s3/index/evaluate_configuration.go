@@ -1,5 +1,7 @@
 package index
 
+import "slices"
+
 func (e *evaluation) readBucket(name string) (bucket Bucket, err error) {
 	err = e.readSummary(kindBucket+name, &bucket, ErrNoSuchBucket)
 	return bucket, err
@@ -51,7 +53,7 @@ func (e *evaluation) updateBucket(request *UpdateBucket) error {
 		bucket.Lifecycle = request.Settings.Lifecycle
 	}
 	if request.Fields&FieldReadKeys != 0 {
-		bucket.ReadKeys = request.Settings.ReadKeys
+		bucket.ReadKeys = slices.Concat(request.Settings.ReadKeys, bucket.ReadKeys[:min(len(bucket.ReadKeys), 1)])
 	}
 	if request.Fields&FieldRedirectURL != 0 {
 		bucket.RedirectURL = request.Settings.RedirectURL

@@ -158,6 +158,7 @@ const (
 	FieldPolicy BucketFields = 1 << iota
 	FieldCORS
 	FieldLifecycle
+	// FieldReadKeys rotates: the bucket gets Settings.ReadKeys, followed by the key that has signed until then.
 	FieldReadKeys
 	FieldRedirectURL
 	FieldStaleSeconds

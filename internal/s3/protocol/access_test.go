@@ -147,10 +147,9 @@ func TestSignedReadCoversItsPrefixOnly(t *testing.T) {
 		f.expectReply(f.sendRequest(http.MethodGet, refusedPath, ""), http.StatusForbidden, "AccessDenied", "Cache-Control: no-store")
 	}
 	for _, expectedStatus := range []int{http.StatusOK, http.StatusForbidden} {
-		bucket, err := f.names.GetBucket(t.Context(), testBucket)
-		f.requireSuccess(err)
-		_, err = f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-			Name: testBucket, Fields: index.FieldReadKeys, Settings: index.BucketSettings{ReadKeys: access.RotateReadKeys(bucket.ReadKeys)},
+		// The request does not name the previous key, which a concurrent rotation may have replaced.
+		_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
+			Name: testBucket, Fields: index.FieldReadKeys, Settings: index.BucketSettings{ReadKeys: access.GenerateReadKeys()},
 		}})
 		f.requireSuccess(err)
 		f.expectReply(f.sendRequest(http.MethodGet, path, ""), expectedStatus, "")

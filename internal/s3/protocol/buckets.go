@@ -45,7 +45,7 @@ func (b *objectBackend) CreateBucket(ctx context.Context, input *s3.CreateBucket
 	if _, err := parseWriteOptions(ctx, "", nil); err != nil {
 		return err
 	}
-	values := index.BucketSettings{ReadKeys: access.RotateReadKeys(nil)}
+	values := index.BucketSettings{ReadKeys: access.GenerateReadKeys()}
 	request := &index.CreateBucket{Name: *input.Bucket, Settings: values}
 	return b.submitAsRoot(ctx, &createBucket, index.Request{CreateBucket: request})
 }
