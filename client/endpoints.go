@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,7 @@ const avoidancePeriod = 5 * time.Second
 type endpoint struct {
 	baseURL  string
 	failedAt atomic.Pointer[time.Time] // nil if it never failed
-	// stalledAt is the time of the last attempt that timed out, or nil.
+	// stalledAt is the time of the last attempt that timed out or found the endpoint silent, or nil.
 	stalledAt atomic.Pointer[time.Time]
 	health    endpointHealth
 	client    *Client
@@ -31,11 +32,22 @@ func (e *endpoint) addOpenAttempts(count int64) {
 
 func (e *endpoint) recordFailure() { e.failedAt.Store(new(time.Now())) }
 
+// recordError takes the retryable error of an attempt. Retry-After comes from a working node and may concern one
+// video only, so other operations avoid that node only once another has served the request.
+func (e *endpoint) recordError(err error) {
+	if getRetryAfter(err) == 0 {
+		e.recordFailure()
+	}
+	if errors.Is(err, errStalled) {
+		e.stalledAt.Store(new(time.Now()))
+	}
+}
+
 // hasFailedRecently remains true after a stall until the endpoint responds, for which it starts a probe.
 // An operation that tried it instead would wait for another StallTimeout.
 func (e *endpoint) hasFailedRecently() bool {
-	if failedAt := e.failedAt.Load(); failedAt == nil || time.Since(*failedAt) < avoidancePeriod {
-		return failedAt != nil
+	if failedAt := e.failedAt.Load(); failedAt != nil && time.Since(*failedAt) < avoidancePeriod {
+		return true
 	}
 	stalledAt := e.stalledAt.Load()
 	isHung := stalledAt != nil && !e.health.hasRespondedSince(*stalledAt)

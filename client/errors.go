@@ -127,6 +127,14 @@ func parseRetryAfter(value string, now time.Time) time.Duration {
 	return 0
 }
 
+// getRetryAfter returns the delay that the response behind err imposes, or 0.
+func getRetryAfter(err error) time.Duration {
+	if statusError, isStatus := errors.AsType[*StatusError](err); isStatus {
+		return min(statusError.RetryAfter, maxRetryAfter)
+	}
+	return 0
+}
+
 // permanentError marks a failure that another attempt cannot fix.
 type permanentError struct{ error }
 

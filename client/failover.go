@@ -96,22 +96,15 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		return f.skipWrongScheme(failure)
 	}
 	f.wrongSchemeCount = 0
-	// Retry-After comes from a working node and may concern one video only, so
-	// other operations avoid that node only once another has served this request.
 	f.refusedBy = nil
-	var retryAfter time.Duration
-	if statusError, ok := errors.AsType[*StatusError](failure); ok && statusError.RetryAfter > 0 {
-		retryAfter = min(statusError.RetryAfter, maxRetryAfter)
+	f.getEndpoint().recordError(failure)
+	retryAfter := getRetryAfter(failure)
+	if retryAfter > 0 {
 		f.retryAfterCount++
 		f.refusedBy = f.getEndpoint()
 		if f.hasUnchargedRetry {
 			f.client.retries.reserveRetry(time.Now())
 		}
-	} else {
-		f.getEndpoint().recordFailure()
-	}
-	if errors.Is(failure, errStalled) {
-		f.getEndpoint().stalledAt.Store(new(time.Now()))
 	}
 	if f.failureCount++; f.failureCount >= f.client.options.MaxAttempts {
 		return f.wrapExhausted(failure)

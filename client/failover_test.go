@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,7 +113,12 @@ func TestSlowAttemptSurvivesAFailedHedge(t *testing.T) {
 func TestSlowCallerIsNotAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		id, content := videotest.GenerateVideo(1, 0, 10)
-		c, log := newSimulatedClient(t, 1, func(_ int, writer http.ResponseWriter, request *http.Request) {
+		var requestCount atomic.Int64
+		c, _ := newSimulatedClient(t, 1, func(_ int, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == healthPath {
+				return
+			}
+			requestCount.Add(1)
 			_, _ = io.Copy(io.Discard, request.Body)
 			_, _ = io.WriteString(writer, `{"id":"`+id.String()+`"}`)
 		})
@@ -122,8 +128,8 @@ func TestSlowCallerIsNotAStall(t *testing.T) {
 			_, _ = pipeWriter.Write(content)
 			_ = pipeWriter.Close()
 		}()
-		if _, err := c.Upload(t.Context(), pipeReader, UploadOptions{}); err != nil || len(log.hosts) != 1 {
-			t.Errorf("err=%v requestCount=%d", err, len(log.hosts))
+		if _, err := c.Upload(t.Context(), pipeReader, UploadOptions{}); err != nil || requestCount.Load() != 1 {
+			t.Errorf("err=%v requestCount=%d", err, requestCount.Load())
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	silenceTimeout = 10 * time.Millisecond
 	// connectionRoundTrips are those of a request on a new TLS connection.
 	connectionRoundTrips = 3
+	// uploadChecksPerTimeout is the number of times in a StallTimeout that an upload checks its endpoint for silence.
+	uploadChecksPerTimeout = 10
 )
 
 // endpointHealth tells a hung endpoint from one that is slow to answer a cold read.
@@ -93,6 +97,18 @@ func (c *Client) startHealthProbe(e *endpoint, timeout time.Duration) {
 				e.recordFailure()
 			}
 		}()
+	}
+}
+
+// watchEndpoint probes the endpoint of an upload whenever it has answered nothing for an interval, and makes other operations
+// avoid it until it answers. An upload cannot be hedged, so each one that reaches a hung endpoint waits for StallTimeout.
+func (a *attempt) watchEndpoint() {
+	timeout := a.client.options.StallTimeout
+	for checkedAt := time.Now(); wait.Sleep(a.ctx, timeout/uploadChecksPerTimeout); checkedAt = time.Now() {
+		if !a.endpoint.health.hasRespondedSince(checkedAt) {
+			a.endpoint.stalledAt.Store(new(checkedAt))
+			a.client.startHealthProbe(a.endpoint, timeout)
+		}
 	}
 }
 

@@ -59,7 +59,8 @@ func (c *Client) uploadWithFailover(ctx context.Context, body io.Reader, options
 			f.recordSuccess()
 			return id, nil
 		}
-		if source.seeker == nil && stream.hasStarted && isRetryable(failure) {
+		if source.seeker == nil && stream.hasStarted && isRetryable(failure) && ctx.Err() == nil {
+			f.getEndpoint().recordError(failure) // prepareRetry records no permanent error.
 			failure = permanentError{fmt.Errorf("%w: the body is not seekable, so it cannot be sent again: %w", ErrUnavailable, failure)}
 		}
 		if err = f.prepareRetry(ctx, failure); err == nil {
@@ -115,6 +116,7 @@ func (c *Client) sendUpload(stream *uploadStream, options UploadOptions) (videoi
 	attemptKey := rand.Text()
 	post.header.Set(httputil.UploadAttemptField, attemptKey)
 	go a.confirmUpload(attemptKey)
+	go a.watchEndpoint()
 	var document struct {
 		ID string `json:"id"`
 	}
