@@ -26,7 +26,7 @@ const (
 // TestRollingUpgradeAndRollback replaces the processes of the previous release one at a time, puts them back, replaces
 // them again, and finalizes the upgrade. No request may fail meanwhile. It needs the repository's history.
 func TestRollingUpgradeAndRollback(t *testing.T) {
-	previousExecutable := testcluster.BuildCommit(t, previousReleaseCommit)
+	previousExecutable, oldestExecutable := testcluster.BuildCommit(t, previousReleaseCommit), testcluster.BuildCommit(t, formatVersion1Commit)
 	for name, setting := range map[string]string{
 		// Caches would hide a record that no longer decodes.
 		"no caches": "cache.memory_bytes=0",
@@ -35,32 +35,40 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			current := cluster{T: t, directory: t.TempDir()}
-			previous := cluster{T: t, directory: current.directory, executable: previousExecutable}
-			previous.createProcesses(4, 4, setting)
-			(&upgradeScenario{cluster: current, previous: previous}).runSteps()
+			startUpgradeScenario(t, setting, previousExecutable).runSteps()
+		})
+		// This cluster keeps format version 1 through both upgrades and their rollbacks.
+		t.Run(name+" from 0.4.0", func(t *testing.T) {
+			t.Parallel()
+			scenario := startUpgradeScenario(t, setting, oldestExecutable, previousExecutable)
+			scenario.isFormatVersion1 = true
+			scenario.runSteps()
 		})
 	}
-	t.Run("from 0.4.0", func(t *testing.T) {
-		t.Parallel()
-		current := cluster{T: t, directory: t.TempDir()}
-		previous := cluster{T: t, directory: current.directory, executable: previousExecutable}
-		oldest := cluster{T: t, directory: current.directory, executable: testcluster.BuildCommit(t, formatVersion1Commit)}
-		oldest.createProcesses(4, 4, "cache.memory_bytes=0")
-		(&upgradeScenario{cluster: current, previous: previous}).runStepsFromFormatVersion1()
-	})
 }
 
-// upgradeScenario is a cluster whose processes run either release, and the videos that they have written.
+// upgradeScenario is a cluster whose processes run either of two consecutive releases, and the videos that they have written.
 type upgradeScenario struct {
 	cluster
-	previous cluster // The same cluster, with the executable of the previous release.
-	// isTieringRefused is set at format version 1, once 0.4.0 has left: later releases then refuse `promote` and `demote`.
-	isTieringRefused bool
+	previous         cluster           // The same cluster, with the executable of the previous release.
+	oldExecutables   []string          // They are in the order of their releases.
+	executables      map[string]string // The executable that each process runs, by its name.
+	isFormatVersion1 bool
 
 	live    []video
 	deleted []deletedVideo
 	pinned  []video // They are not in live, because reads alone would keep their replicas.
+}
+
+// startUpgradeScenario creates a cluster with the first of oldExecutables.
+func startUpgradeScenario(t *testing.T, setting string, oldExecutables ...string) *upgradeScenario {
+	oldest := cluster{T: t, directory: t.TempDir(), executable: oldExecutables[0]}
+	oldest.createProcesses(4, 4, setting)
+	scenario := &upgradeScenario{cluster: oldest, oldExecutables: oldExecutables, executables: map[string]string{}}
+	for _, process := range slices.Concat(firstHalf, secondHalf) {
+		scenario.executables[process] = oldest.executable
+	}
+	return scenario
 }
 
 // Each half has a controller, and two nodes of every region.
@@ -69,34 +77,31 @@ var (
 	secondHalf = []string{"central-controller-0", "west-controller-0", "east-1", "central-0", "west-3", "east-3", "central-2", "west-1"}
 )
 
-// runStepsFromFormatVersion1 upgrades a running cluster of 0.4.0 through the previous release, and finalizes only at the end.
-func (s *upgradeScenario) runStepsFromFormatVersion1() {
-	s.addVideos()
-	s.isTieringRefused = true
-	for _, process := range slices.Concat(firstHalf, secondHalf) {
-		s.restartProcess(false, process)
-		s.waitForControllers()
+// runSteps upgrades through each of oldExecutables to this release, and finalizes only at the end.
+func (s *upgradeScenario) runSteps() {
+	for _, nextExecutable := range slices.Concat(s.oldExecutables[1:], []string{executable}) {
+		s.Logf("the upgrade to executable=%s", nextExecutable)
+		s.previous, s.executable = s.cluster, nextExecutable
+		s.upgradeWithRollback()
 	}
-	s.waitForRepair()
-	s.restartUnderLoad(true, firstHalf)
-	s.verifyThroughEveryNode()
-	s.expectRefusedFinalization(secondHalf)
-	s.expectRefusedSetting()
-
-	s.restartUnderLoad(true, secondHalf)
-	s.waitForPlan()
-	s.expectRefusedSetting()
 	s.finalizeUnderLoad()
-	s.isTieringRefused = false
-	s.expectAppliedSetting()
+	s.checkSettingChange()
 	s.addVideos()
+	for _, s.previous.executable = range s.oldExecutables {
+		s.expectPreviousReleaseToBeRefused()
+		s.waitForControllers()
+		s.waitForRepair()
+	}
 	s.verifyThroughEveryNode()
+	s.demoteVideos(s.pinned)
+	s.waitForLayout(s.pinned, "cold", [3]int{})
 
 	s.runDev("kill", "central", "east-1", "west-0")
 	s.verifyAfterRestart(slices.Concat(s.live, s.pinned))
 }
 
-func (s *upgradeScenario) runSteps() {
+// upgradeWithRollback upgrades every process, rolls it back, and upgrades it again.
+func (s *upgradeScenario) upgradeWithRollback() {
 	s.addVideos()
 	for _, isUpgrade := range []bool{true, false} {
 		s.Logf("isUpgrade=%t: the first half", isUpgrade)
@@ -111,7 +116,7 @@ func (s *upgradeScenario) runSteps() {
 		s.waitForRepair()
 		if isUpgrade {
 			s.expectRefusedFinalization(secondHalf) // The rollback shows that it has changed nothing.
-			s.expectAppliedSetting()
+			s.checkSettingChange()
 		}
 
 		s.Logf("isUpgrade=%t: the second half", isUpgrade)
@@ -133,26 +138,20 @@ func (s *upgradeScenario) runSteps() {
 	s.Log("the second upgrade")
 	s.restartUnderLoad(true, slices.Concat(secondHalf, firstHalf[1:]))
 	s.expectRefusedFinalization(firstHalf[:1])
-	s.expectAppliedSetting()
+	s.checkSettingChange()
 	s.restartUnderLoad(true, firstHalf[:1])
-	s.finalizeUnderLoad()
-	s.addVideos()
-	s.expectPreviousReleaseToBeRefused()
-	s.verifyThroughEveryNode()
-	s.demoteVideos(s.pinned)
-	s.waitForLayout(s.pinned, "cold", [3]int{})
-
-	s.runDev("kill", "central", "east-1", "west-0")
-	s.verifyAfterRestart(slices.Concat(s.live, s.pinned))
+	s.waitForPlan()
+	s.checkSettingChange()
 }
 
 func (s *upgradeScenario) restartProcess(isUpgraded bool, process string) {
 	s.Helper()
+	release := s.previous
 	if isUpgraded {
-		s.runDev("restart", process)
-	} else {
-		s.previous.runDev("restart", process)
+		release = s.cluster
 	}
+	release.runDev("restart", process)
+	s.executables[process] = release.executable
 }
 
 // restartUnderLoad restarts each of processes once that is safe.
@@ -196,16 +195,15 @@ func (s *upgradeScenario) expectRefusedFinalization(oldProcesses []string) {
 	s.expect(!strings.Contains(output, "drift"), "the previous release counts as drift:\n%s", output)
 }
 
-// expectRefusedSetting is for format version 1, because release 0.4.0 could not decode a map with settings.
-func (s *upgradeScenario) expectRefusedSetting() {
+// checkSettingChange expects a refusal at format version 1, because release 0.4.0 could not decode a map with settings.
+// At later versions, the nodes differ until each has the new map.
+func (s *upgradeScenario) checkSettingChange() {
 	s.Helper()
-	_, err := s.tryCommand("cluster", "set", "log.level=debug", "--yes", "--admin-endpoint", s.getNode("east-0").AdminURL)
-	s.expect(err != nil && strings.Contains(err.Error(), "finalize the upgrade"), "cluster set: err=%v", err)
-}
-
-// expectAppliedSetting is for later format versions. The nodes differ until each has the new map.
-func (s *upgradeScenario) expectAppliedSetting() {
-	s.Helper()
+	if s.isFormatVersion1 {
+		_, err := s.tryCommand("cluster", "set", "log.level=debug", "--yes", "--admin-endpoint", s.getNode("east-0").AdminURL)
+		s.expect(err != nil && strings.Contains(err.Error(), "finalize the upgrade"), "cluster set: err=%v", err)
+		return
+	}
 	s.runCommand("cluster", "set", "scrub.interval=240h", "--yes")
 	s.runCommand("cluster", "unset", "scrub.interval", "--yes")
 	s.waitUntil(func() error {
@@ -229,6 +227,7 @@ func (s *upgradeScenario) finalizeUnderLoad() {
 			s.expect(strings.Contains(output, expected), "output=%q, expected %q", output, expected)
 		}
 	})
+	s.isFormatVersion1 = false
 	s.waitForFindings()
 }
 
