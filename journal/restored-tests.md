@@ -58,4 +58,16 @@ Three limits did not return to their earlier values:
 ## A scenario that asked for a refused removal
 
 Seed 932716635 of `TestSeedsWithLateMountsAndNewGroups` added a node while the abandoned cell existed, and then asked for the removal of only the cell's first twelve nodes.
-The planner refused that, as documented, because the added node had joined the cell. The scenario now adds no node while that cell exists.
+The planner refused that, as documented, because the added node had joined the cell. So the scenario was wrong: the manual says to name all the cell's nodes.
+A first correction added no node while that cell existed, which also used up the later additions. The scenario now keeps every addition, and stops and names the nodes that have joined the cell.
+With additions forced into that cell, 200 seeds passed, and 48 of their attempts at a removal named such a node.
+
+## A third review
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| `TestRollingUpgradeAndRollback` | From format version 1: the rollback, the repair in a mixed cluster, the refusal of the old executable, and the load and pins while 0.4.0 leaves | With both settings, the whole procedure runs from 0.4.0 to 0.5.0, and again from there to this release, still at version 1. After the finalization, both old executables must be refused |
+| `TestStalledHolderCostsReadsLittle` | Its last three reads, and with them the 130 ms after eight stalled reads | Restored, for all four slots. `TestSlowHolderIsSkippedForItsPeriod` stays, and has both remote slots |
+
+The earlier `TestStalledHolderCostsReadsLittle` failed by chance because a video's hash selects its remote region. With some seeds, fewer than two of the four large videos asked the stalled holder,
+so the "two late reads" had not happened. All four now ask it, and so does the video of the last three reads, which earlier met only one of the two remote slots.

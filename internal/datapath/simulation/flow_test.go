@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -97,11 +98,18 @@ func TestAbandonedReadStopsItsTransfers(t *testing.T) {
 }
 
 // prepareLatencyEstimates returns a hot video and 24 cold ones, of which gateway has read the first 16.
-func (cluster *cluster) prepareLatencyEstimates(gateway *node) (hot *video, colds []*video) {
+// A large video's hash selects the remote region of its rebuilds. For colds[1] and colds[16:], that is the region of a remote holder.
+func (cluster *cluster) prepareLatencyEstimates(gateway, holder *node) (hot *video, colds []*video) {
 	hot, err := cluster.uploadVideo(gateway, 1, videoid.ChunkBytes)
 	cluster.requireSuccess(err)
 	for index := range 24 {
-		colds = append(colds, cluster.createColdVideoOfSize([]int{2000, 3 * videoid.ChunkBytes}[index%2]))
+		sizeBytes := []int{2000, 3 * videoid.ChunkBytes}[index%2]
+		cold := cluster.createColdVideoOfSize(sizeBytes)
+		mustAskHolder := holder.region != gateway.region && index%2 == 1 && (index == 1 || index >= 16)
+		for mustAskHolder && (gateway.region+1+int(cold.id.GetHash()%2))%clustermap.RegionCount != holder.region {
+			cold = cluster.createColdVideoOfSize(sizeBytes)
+		}
+		colds = append(colds, cold)
 	}
 	for _, cold := range colds[:16] {
 		cluster.requireSuccess(errors.Join(cluster.readVideo(gateway, cold), cluster.readVideo(gateway, hot)))
@@ -114,7 +122,7 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 	for _, slot := range []int{0, 3, 5, 10} {
 		simulateWideStripe(t, func(cluster *cluster) {
 			gateway, stalled := cluster.getSpareNode(0), cluster.getHolder(slot)
-			hot, colds := cluster.prepareLatencyEstimates(gateway)
+			hot, colds := cluster.prepareLatencyEstimates(gateway, stalled)
 			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
 			if slot == 0 {
 				cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
@@ -123,6 +131,11 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 			}
 			for _, cold := range colds[16:] {
 				requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
+			}
+			// After two late reads the resolver no longer counts on the holder.
+			for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 130 * time.Millisecond} {
+				time.Sleep(2 * rebuild.RetentionPeriod)
+				requireReadWithin(cluster, gateway, colds[1], limit)
 			}
 		})
 	}
@@ -134,38 +147,31 @@ func TestSlowHolderIsSkippedForItsPeriod(t *testing.T) {
 	const maxTimelyLatency, maxLateLatency = 130 * time.Millisecond, 300 * time.Millisecond
 	for _, testCase := range []struct {
 		delay         time.Duration
-		isRemote      bool
-		localSlot     int
+		slots         []int
 		expectedWaits []bool
 	}{
 		// Two late responses count for 10 s, and so does the next one.
-		{time.Second, true, 0, []bool{true, true, false, true, false}},
+		{time.Second, []int{5, 10}, []bool{true, true, false, true, false}},
 		// A call that times out counts for 5 s, and the next one for the 16 s since the first.
-		{time.Minute, true, 0, []bool{true, false, true, false, false}},
-		{time.Minute, false, 3, []bool{true, false, true, false, false}},
-		{time.Minute, false, 0, []bool{true, false, true, false, false}},
+		{time.Minute, []int{0, 3, 5, 10}, []bool{true, false, true, false, false}},
 	} {
-		simulateWideStripe(t, func(cluster *cluster) {
-			gateway, slow := cluster.getSpareNode(0), cluster.getHolder(testCase.localSlot)
-			_, colds := cluster.prepareLatencyEstimates(gateway)
-			if testCase.isRemote {
-				time.Sleep(2 * rebuild.RetentionPeriod)
-				requests := cluster.recordSteps(
-					func(current step) bool { return isRequest(current, wire.ReadShards, cluster.getHolders(5, 10)...) },
-					func() { requireReadWithin(cluster, gateway, colds[1], maxTimelyLatency) })
-				slow = requests[0].node // It is in the region that the rebuild uses.
-			}
-			cluster.delaySteps(testCase.delay, func(current step) bool { return isRequest(current, wire.ReadShards, slow) })
-			for index, expectsWait := range testCase.expectedWaits {
-				time.Sleep(8 * time.Second)
-				startedAt := time.Now()
-				requireReadWithin(cluster, gateway, colds[1], maxLateLatency)
-				// The hedge of a local holder can be as fast as a timely read.
-				if isLate := time.Since(startedAt) > maxTimelyLatency; isLate != expectsWait && (isLate || testCase.isRemote) {
-					t.Errorf("testCase=%+v index=%d: latency=%v, expected late=%t", testCase, index, time.Since(startedAt), expectsWait)
+		for _, slot := range testCase.slots {
+			simulateWideStripe(t, func(cluster *cluster) {
+				gateway, slow := cluster.getSpareNode(0), cluster.getHolder(slot)
+				_, colds := cluster.prepareLatencyEstimates(gateway, slow)
+				isRemote := slow.region != gateway.region
+				cluster.delaySteps(testCase.delay, func(current step) bool { return isRequest(current, wire.ReadShards, slow) })
+				for index, expectsWait := range testCase.expectedWaits {
+					time.Sleep(8 * time.Second)
+					startedAt := time.Now()
+					requireReadWithin(cluster, gateway, colds[1], maxLateLatency)
+					// The hedge of a local holder can be as fast as a timely read.
+					if isLate := time.Since(startedAt) > maxTimelyLatency; isLate != expectsWait && (isLate || isRemote) {
+						t.Errorf("delay=%v slot=%d index=%d: latency=%v, expected late=%t", testCase.delay, slot, index, time.Since(startedAt), expectsWait)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 

@@ -117,20 +117,30 @@ func (schedule *schedule) abandonCell(random *rand.Rand) {
 	if schedule.width > 3 {
 		return // Its cells are larger.
 	}
-	// A node that addNode adds could join this cell, whose removal must then name that node too.
-	schedule.withLock(func() { schedule.addedNodeCount += maxAddedNodeCount })
-	defer schedule.withLock(func() { schedule.addedNodeCount -= maxAddedNodeCount })
 	added := schedule.addNodesWithGroups(12, true)
 	sleepDuringFault(random)
-	change := placement.Change{Remove: listNames(added...), AcceptsDataLoss: true, IsSilent: map[clustermap.NodeIndex]bool{}}
-	for _, member := range added {
-		change.IsSilent[member.index] = true
-	}
-	for err := schedule.changeMap(change); err != nil; err = schedule.changeMap(change) {
+	for err := schedule.removeSilentCell(added[0]); err != nil; err = schedule.removeSilentCell(added[0]) {
 		if time.Sleep(time.Second); time.Since(schedule.startedAt) > convergenceTimeout {
 			schedule.fail(nil, "remove the cell: %v", err)
 			return
 		}
 	}
 	schedule.countEvent("abandoned cell")
+}
+
+// removeSilentCell removes every node of the cell of member. It stops those that later additions have put into that cell.
+func (cluster *cluster) removeSilentCell(member *node) (err error) {
+	cluster.withLock(func() {
+		entries := cluster.currentMap.Nodes
+		targets := slices.DeleteFunc(slices.Clone(cluster.nodes), func(candidate *node) bool {
+			return entries[candidate.index].Cell != entries[member.index].Cell || entries[candidate.index].State == clustermap.StateRemoved
+		})
+		cluster.stopNodesLocked(true, targets)
+		change := placement.Change{Remove: listNames(targets...), AcceptsDataLoss: true, IsSilent: map[clustermap.NodeIndex]bool{}}
+		for _, target := range targets {
+			change.IsSilent[target.index] = true
+		}
+		err = cluster.changeMapLocked(change)
+	})
+	return err
 }
