@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 // The node ignores the part and refuses large pages, like one of 0.4.0. Each page has the video of one group.
@@ -39,4 +42,25 @@ func TestListPartContinuesWithSmallPagesAfterAFailure(t *testing.T) {
 	if !slices.Equal(listedIDs, []string{ids[1], ids[3]}) || !slices.Equal(limits, []string{"1000", "50000", "1000", "1000", "1000"}) {
 		t.Errorf("listedIDs=%q limits=%q", listedIDs, limits)
 	}
+}
+
+func TestListWaitsForAPageThatCrossesFullLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, _ := videotest.GenerateVideo(1, 0, 1)
+		transport := causeTransport(func(writer http.ResponseWriter, request *http.Request) {
+			wait.Sleep(request.Context(), time.Minute)
+			_ = json.NewEncoder(writer).Encode(map[string]any{"ids": []string{id.String()}})
+		})
+		c := newTestClient(t, simulatedEndpoints, Options{AdminEndpoints: simulatedEndpoints, Transport: transport})
+		var listedIDs []string
+		for video, err := range c.List(t.Context()) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			listedIDs = append(listedIDs, video.ID)
+		}
+		if !slices.Equal(listedIDs, []string{id.String()}) {
+			t.Errorf("listedIDs=%q expected=%s", listedIDs, id)
+		}
+	})
 }
