@@ -102,7 +102,10 @@ func (s *storage) initializeDatabase(ctx context.Context) error {
 	if err := s.checkUninitialized(ctx); err != nil {
 		return err
 	}
-	err := s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+	return s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		if err := lockSchema(ctx, q); err != nil {
+			return err
+		}
 		if err := s.requireNoIndex(ctx, q); err != nil {
 			return err
 		}
@@ -111,9 +114,4 @@ func (s *storage) initializeDatabase(ctx context.Context) error {
 		}
 		return insertHead(ctx, q, headState{IndexID: generateID(), OwnerID: noOwnerID})
 	})
-	if err != nil {
-		// PostgreSQL reports the tables of a concurrent Initialize as a duplicate key.
-		return cmp.Or(s.requireNoIndex(ctx, s.database), err)
-	}
-	return nil
 }

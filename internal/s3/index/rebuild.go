@@ -61,7 +61,8 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 		return RebuildReport{}, errConcurrentWriter
 	}
 	err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) (err error) {
-		if previousErr == nil || isEmpty {
+		err = lockSchema(ctx, q)
+		if err == nil && (previousErr == nil || isEmpty) {
 			err = s.requireUnchanged(ctx, q, previous)
 		}
 		if err == nil {

@@ -37,6 +37,15 @@ var tableDefinitions = []tableDefinition{
 
 var sqliteDialect = strings.NewReplacer("BYTEA", "BLOB", "UNLOGGED", "")
 
+// lockSchema makes the transactions that replace the tables wait for each other, so that each sees the other's index.
+// The tables may not exist yet, so they cannot be locked. SQLite has only one writing transaction at a time.
+func lockSchema(ctx context.Context, q sqldb.Querier) (err error) {
+	if q.GetEngine() == sqldb.PostgreSQL {
+		_, err = q.Execute(ctx, "SELECT pg_advisory_xact_lock(hashtext('coralreel s3_schema'), hashtext(current_schema()))")
+	}
+	return err
+}
+
 // replaceSchema replaces the index's tables with empty ones. Until insertHead, they are not an index.
 func replaceSchema(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
 	var statements []string
@@ -89,7 +98,8 @@ func readVerifiedHead(ctx context.Context, q sqldb.Querier, key *journal.Key) (h
 
 // readSchemaVersion fails for an unknown version, and for another names.key.
 func readSchemaVersion(ctx context.Context, q sqldb.Querier, key *journal.Key) (version int64, err error) {
-	statement := "SELECT to_regclass('s3_schema') IS NOT NULL"
+	// to_regclass would answer from a cache, which misses a table that was created during the wait of lockSchema.
+	statement := "SELECT count(*) > 0 FROM pg_class WHERE relname = 's3_schema' AND pg_table_is_visible(oid)"
 	if q.GetEngine() == sqldb.SQLite {
 		statement = "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 's3_schema'"
 	}

@@ -6,7 +6,6 @@ The first then found a journal, and deleted `names.key` and `root.secret`. The g
 **Cause.** `init` generated the files first, and deleted them if the index turned out to have other secrets.
 
 **Fix.** It checks the database and the cluster first, and deletes nothing. The slower of two commands now says that the database has an index, so `--if-absent` accepts that.
-On PostgreSQL it used to report a duplicate key in a system table.
 
 **Cost.** The `init` that generates the files lists the cluster once more. If two with different directories run at the same time, the one that fails keeps its files, which no gateway accepts for that index.
 
