@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -58,7 +59,7 @@ func (server *Server) findRoute(path string) (route, bool) {
 	case path == readURLsPath:
 		return route{[]string{http.MethodPost}, kindOther, server.handleReadURL}, true
 	case strings.HasPrefix(path, readurl.PathPrefix) && !strings.Contains(path[len(readurl.PathPrefix):], "/"):
-		return route{methods: readMethods}, true
+		return route{methods: readMethods, kind: kindRead}, true
 	case path == "/v1/upload-urls" && len(server.options.UploadURLKey) > 0:
 		return route{[]string{http.MethodPost}, kindOther, server.handleUploadURL}, true
 	case path == "/v1/discovery" && server.options.GetDiscovery != nil:
@@ -70,7 +71,7 @@ func (server *Server) findRoute(path string) (route, bool) {
 	case path == httputil.SlowReadsPath:
 		return route{readMethods, kindOther, server.handleSlowReads}, true
 	case path == healthPath, path == regionHealthPath:
-		return route{methods: readMethods}, true
+		return route{methods: readMethods, kind: kindOther}, true
 	}
 	return route{}, false
 }
@@ -110,6 +111,30 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 	}
 	writer.WriteHeader(result.status)
 	_, _ = writer.Write(result.body) // A write error means that the client has disconnected.
+}
+
+// countRefusal implements httpserver.Options.OnRefusal.
+func (server *Server) countRefusal(status int, request *http.Request) {
+	kind := kindOther
+	if request != nil {
+		kind = server.classifyRequest(request)
+	}
+	server.metrics.countRequest(kind, status)
+	if status == http.StatusServiceUnavailable {
+		server.metrics.countFailure(kind, wire.ErrOverloaded)
+	}
+}
+
+func (server *Server) classifyRequest(request *http.Request) requestKind {
+	found, _ := server.findRoute(request.URL.Path)
+	switch {
+	case !slices.Contains(found.methods, request.Method):
+		return kindOther
+	case found.kind == kindDelete && request.Method != http.MethodDelete:
+		return kindRead
+	default:
+		return found.kind
+	}
 }
 
 func newPreflightResponse(allowedMethods string) response {
@@ -160,6 +185,9 @@ func (server *Server) handleDelete(request *http.Request, operation *audit.Opera
 	id, err := server.authorizeChange(request, request.URL.Path[len(videoPathPrefix):], server.options.IsDeleteToken, "delete or admin")
 	if err == nil {
 		err = server.checkS3Deletion(request, id, operation)
+	}
+	if err == nil {
+		err = checkDeletePreconditions(request.Header, id)
 	}
 	if err != nil {
 		return response{}, err

@@ -138,7 +138,7 @@ func NewServer(options Options) *Server {
 			"Access-Control-Allow-Origin":   {"*"},
 			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},
 		},
-		OnRefusal:      func(status int) { server.metrics.countRequest(kindOther, status) },
+		OnRefusal:      server.countRefusal,
 		MaxConnections: cmp.Or(options.MaxConnections, defaultMaxConnections),
 		Timeouts:       options.Timeouts,
 		TLSConfig:      options.TLSConfig,

@@ -14,7 +14,7 @@ import (
 func TestRequestWithBodyEndsAfterDisconnect(t *testing.T) {
 	causes := make(chan error, 1)
 	server := New(Options{
-		ReadPrefix: testPrefix, HealthPath: testHealthPath, MaxConnections: 1, OnRefusal: func(int) {}, Logger: slog.New(slog.DiscardHandler),
+		ReadPrefix: testPrefix, HealthPath: testHealthPath, MaxConnections: 1, OnRefusal: func(int, *http.Request) {}, Logger: slog.New(slog.DiscardHandler),
 		Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 			ctx, cancel := context.WithTimeout(request.Context(), 30*time.Second)
 			defer cancel()

@@ -164,7 +164,7 @@ func (connection *connection) performHandshake() error {
 	})
 	err := sender.stream.Handshake()
 	if recordError, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordError.Conn != nil {
-		connection.refuseRequest(http.StatusBadRequest, "this port serves HTTPS: use an https:// URL")
+		connection.refuseRequest(nil, http.StatusBadRequest, "this port serves HTTPS: use an https:// URL")
 		return nil
 	}
 	connection.stream, connection.input.source, connection.writer.sender = sender.stream, sender.stream, sender

@@ -26,7 +26,7 @@ const MaxHeaderBytes = 16 << 10
 func (connection *connection) serveGeneralRequest() {
 	request, status, detail := connection.readGeneralRequest()
 	if request == nil {
-		connection.refuseRequest(status, detail)
+		connection.refuseRequest(nil, status, detail)
 		return
 	}
 	writer := &connection.writer
@@ -114,8 +114,8 @@ func parseGeneralRequest(reader *bufio.Reader) (*http.Request, error) {
 }
 
 // refuseRequest sends a problem document, after which the connection closes.
-func (connection *connection) refuseRequest(status int, detail string) {
-	connection.server.options.OnRefusal(status)
+func (connection *connection) refuseRequest(request *http.Request, status int, detail string) {
+	connection.server.options.OnRefusal(status, request)
 	connection.writer.isClosing, connection.hasUnreadInput = true, true
 	response := &bufferedResponse{header: http.Header{}}
 	httputil.WriteProblem(response, status, detail)

@@ -16,13 +16,14 @@ const reserveDivisor = 4
 func (connection *connection) serveAboveLimit() {
 	server := connection.server
 	_ = connection.stream.SetReadDeadline(time.Now().Add(refusalDelay))
-	if request := connection.peekRequest(); request != nil && request.Body == http.NoBody && server.options.IsHotRead != nil &&
+	request := connection.peekRequest()
+	if request != nil && request.Body == http.NoBody && server.options.IsHotRead != nil &&
 		server.options.IsHotRead(request) && connection.state.CompareAndSwap(stateIdle, stateActive) && server.tryUseReserve(connection) {
 		connection.writer.isClosing = true
 		connection.serveGeneralRequest()
 		return
 	}
-	connection.refuseRequest(http.StatusServiceUnavailable, fmt.Sprintf("too many connections: http.max_connections=%d", server.options.MaxConnections))
+	connection.refuseRequest(request, http.StatusServiceUnavailable, fmt.Sprintf("too many connections: http.max_connections=%d", server.options.MaxConnections))
 }
 
 // peekRequest consumes no input. It returns nil unless a valid header fits the input buffer and arrives before the read deadline.

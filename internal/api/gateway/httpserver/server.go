@@ -77,8 +77,8 @@ type Options struct {
 	AdmitConnection func() (isAdmitted, isLimited bool)
 	// CommonHeader is part of every response.
 	CommonHeader http.Header
-	// OnRefusal is called for each error response that no handler produced.
-	OnRefusal      func(status int)
+	// OnRefusal is called for each error response that no handler produced. request is nil if it is invalid or unread.
+	OnRefusal      func(status int, request *http.Request)
 	MaxConnections int
 	Timeouts       Timeouts
 	TLSConfig      *tls.Config

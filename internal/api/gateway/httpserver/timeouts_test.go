@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,7 @@ import (
 // The caller runs in a synctest bubble.
 func startPipe(t *testing.T) net.Conn {
 	server := New(Options{
-		ReadPrefix: testPrefix, HealthPath: testHealthPath, MaxConnections: 1, OnRefusal: func(int) {}, Logger: slog.New(slog.DiscardHandler),
+		ReadPrefix: testPrefix, HealthPath: testHealthPath, MaxConnections: 1, OnRefusal: func(int, *http.Request) {}, Logger: slog.New(slog.DiscardHandler),
 		ServeRead: func(_ context.Context, _ *ReadRequest, writer *ResponseWriter) error {
 			writer.WriteStatus(204)
 			writer.EndHeader()
@@ -75,7 +76,7 @@ func TestRefusalOfAConnectionFollowsItsRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, accepted := net.Pipe()
 		defer client.Close()
-		New(Options{OnRefusal: func(int) {}}).startConnection(accepted)
+		New(Options{OnRefusal: func(int, *http.Request) {}}).startConnection(accepted)
 		startedAt := time.Now()
 		time.AfterFunc(time.Second, func() { _, _ = io.WriteString(client, commonRequests[0]) })
 		response := make([]byte, 1024)
