@@ -124,6 +124,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {description: "The video belongs to the S3 gateway, and the request has neither its token nor force_s3", content: *problem}
+        "412": {description: "If-Match does not list the ETag, or If-None-Match does", content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
     put:
       operationId: importVideo

@@ -26,6 +26,18 @@ func planRead(ranges []byteRange, request *httpserver.ReadRequest, tag *videoid.
 	return http.StatusOK, append(ranges, byteRange{0, sizeBytes}), nil
 }
 
+// checkDeletePreconditions refuses a delete for the preconditions that give a read 412 or 304.
+func checkDeletePreconditions(header http.Header, id videoid.ID) error {
+	tag := id.ComputeEntityTag()
+	status, _, err := planRead(nil, &httpserver.ReadRequest{
+		IfMatch: strings.Join(header.Values("If-Match"), ","), IfNoneMatch: strings.Join(header.Values("If-None-Match"), ","),
+	}, &tag, id.GetSizeBytes())
+	if status == http.StatusNotModified {
+		return newRequestError(http.StatusPreconditionFailed, "If-None-Match lists the video's ETag %s", string(tag[:]))
+	}
+	return err
+}
+
 // containsTag reports whether an If-Match or If-None-Match list matches tag. Splitting at a comma
 // inside another tag cannot produce tag, because both parts then lack a quote.
 func containsTag(list string, tag *videoid.EntityTag, isWeakComparison bool) bool {
