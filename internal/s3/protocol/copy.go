@@ -55,6 +55,8 @@ func (b *objectBackend) findCopySource(
 	}
 	name := index.CopySource{Bucket: bucket, Key: key, Version: object.Version}
 	source := copySource{object, name, conditions != backend.PreConditions{}}
+	conditions.IfMatch = findInETagList(conditions.IfMatch, object.ETag, "")
+	conditions.IfNoneMatch = findInETagList(conditions.IfNoneMatch, object.ETag, "W/")
 	return source, backend.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions)
 }
 

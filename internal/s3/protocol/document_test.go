@@ -107,3 +107,18 @@ func TestNoConditionOfAChangeIsDropped(t *testing.T) {
 	}
 	f.expectContent(s3.GetObjectInput{Key: new("clip")}, "original")
 }
+
+func TestCopyComparesEveryETagOfAList(t *testing.T) {
+	f := startFixture(t)
+	etag := f.putObject(newPut("source", "new"))
+	for condition, expectedStatus := range map[string]int{
+		`if-none-match: "other", ` + etag: http.StatusPreconditionFailed,
+		"if-none-match: W/" + etag:        http.StatusPreconditionFailed,
+		`if-none-match: "other", "third"`: http.StatusOK,
+		"if-match: " + etag + `, "other"`: http.StatusOK,
+		"if-match: W/" + etag:             http.StatusPreconditionFailed,
+	} {
+		actual := f.sendDocument(http.MethodPut, "/videos/clip", "", "x-amz-copy-source: videos/source", "x-amz-copy-source-"+condition)
+		f.expectEqual("status with "+condition, actual.status, expectedStatus)
+	}
+}
