@@ -52,6 +52,15 @@ func (x *Index) watchCommit(ctx context.Context) (stop func()) {
 	}
 }
 
+// observeLostClaim detects the stall from the claims of other gateways. Such a claim becomes visible when it is canceled, and
+// so ends this gateway's claim before stallTimeout. But its sender has got an error, and never renews that lease.
+func (w *writer) observeLostClaim(previousLease lease) {
+	if w.lostLease.writerID != 0 && previousLease.writerID != 0 && previousLease.renewalCount == w.lostLease.renewalCount+1 {
+		w.lastStall.Store(&commitStall{w.getHead().serverID, time.Now()})
+	}
+	w.lostLease = previousLease
+}
+
 // CheckReadiness is CheckHealth, but also fails while the primary ends no commit. Reads then still succeed.
 func (x *Index) CheckReadiness(ctx context.Context) error {
 	if err := x.CheckHealth(ctx); err != nil {
