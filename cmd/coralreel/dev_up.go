@@ -95,6 +95,10 @@ func runDevUp(command *cobra.Command, options devcluster.Options, isDetached, is
 // Either would otherwise kill this process before it stops its children.
 func notifyOnHangup(ctx context.Context) (context.Context, context.CancelFunc) {
 	signal.Ignore(syscall.SIGPIPE)
+	return notifyOnSIGHUP(ctx)
+}
+
+func notifyOnSIGHUP(ctx context.Context) (context.Context, context.CancelFunc) {
 	if signal.Ignored(syscall.SIGHUP) { // as under nohup
 		return context.WithCancel(ctx)
 	}

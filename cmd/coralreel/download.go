@@ -2,8 +2,11 @@ package main
 
 import (
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/internal/platform/commandline"
 )
 
 type downloadFlags struct {
@@ -63,10 +66,17 @@ func (flags *downloadFlags) checkOutput(command *cobra.Command) error {
 	switch isStandardOutput := flags.outputPath == standardStreamName; {
 	case flags.outputPath == "":
 		return newUsageError("--output is empty: name a file, or %q for standard output", standardStreamName)
-	case isStandardOutput && flags.isJSON:
+	case flags.isJSON && (isStandardOutput || isFileOfStream(flags.outputPath, command.OutOrStdout())):
 		return newUsageError("--json needs -o FILE, because the video itself goes to standard output")
 	case isStandardOutput && isTerminal(command.OutOrStdout()):
 		return newUsageError("standard output is a terminal: pass -o FILE, or pipe the video into a player")
 	}
 	return nil
+}
+
+// isFileOfStream reports whether path is another name of stream, as /dev/stdout is. The null device mixes no output.
+func isFileOfStream(path string, stream io.Writer) bool {
+	pathInfo, pathErr := os.Stat(path)
+	streamInfo, streamErr := commandline.GetFile(stream).Stat()
+	return pathErr == nil && streamErr == nil && path != os.DevNull && os.SameFile(pathInfo, streamInfo)
 }

@@ -35,7 +35,9 @@ func exitAfterInterrupt(ctx context.Context, root *cobra.Command, arguments []st
 		// A lost terminal or a closed output must not kill the process before it has recorded the uploads in progress.
 		ctx, _ = notifyOnHangup(ctx)
 		gracePeriod = interruptGracePeriod
-	case command.GroupID != "Operations" && !slices.Contains([]string{"download", "list", "delete"}, command.Name()):
+	case command.Name() == "download":
+		ctx, _ = notifyOnSIGHUP(ctx) // The command then removes its temporary file.
+	case command.GroupID != "Operations" && !slices.Contains([]string{"list", "delete"}, command.Name()):
 		return ctx
 	}
 	context.AfterFunc(ctx, func() {

@@ -2,19 +2,20 @@ package main
 
 import (
 	"io"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/coralreel/coralreel/internal/platform/commandline"
 )
 
 const progressInterval = 100 * time.Millisecond
 
 func isTerminal(stream any) bool {
-	file, isFile := stream.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
+	file := commandline.GetFile(stream)
+	return file != nil && term.IsTerminal(int(file.Fd()))
 }
 
 // transferProgress is a bar of transferred bytes. It is safe for concurrent use.

@@ -42,6 +42,9 @@ type targetNode struct {
 
 // targetFlags are the flags of the commands that address a cluster.
 type targetFlags struct {
+	// isCAFileTrusted prevents a second read of caPath, which may be a pipe.
+	isCAFileTrusted bool
+
 	command        *cobra.Command
 	directory      string
 	endpoints      []string
@@ -77,10 +80,11 @@ func resolveDirectory(flagValue string) string {
 // over the environment, and among either, endpoints over a directory.
 func (flags *targetFlags) resolve() (target, error) {
 	caPath := cmp.Or(flags.caPath, os.Getenv(config.CAFileVariable))
-	if caPath != "" {
+	if caPath != "" && !flags.isCAFileTrusted {
 		if err := trustCAFile(caPath); err != nil {
 			return target{}, err
 		}
+		flags.isCAFileTrusted = true
 	}
 	endpoints, adminEndpoints := flags.endpoints, flags.adminEndpoints
 	if flags.directory == "" && len(endpoints)+len(adminEndpoints) == 0 {

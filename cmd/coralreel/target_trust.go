@@ -23,9 +23,10 @@ func trustCAFile(path string) error {
 	if !x509.NewCertPool().AppendCertsFromPEM(certificatesPEM) {
 		return fmt.Errorf("read --ca-file or $%s: path=%q has no PEM certificate", config.CAFileVariable, path)
 	}
-	if len(certificatesPEM) < len(content) { // crypto/x509 would skip each certificate that follows a mark.
+	// crypto/x509 would skip each certificate that follows a mark, and would find a pipe empty.
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || len(certificatesPEM) < len(content) {
 		if path, err = createMemoryFile(certificatesPEM); err != nil {
-			return fmt.Errorf("copy --ca-file or $%s without its byte order mark: %w", config.CAFileVariable, err)
+			return fmt.Errorf("copy --ca-file or $%s to memory: %w", config.CAFileVariable, err)
 		}
 	}
 	return os.Setenv("SSL_CERT_FILE", path)

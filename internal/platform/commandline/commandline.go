@@ -36,7 +36,12 @@ func NewUsageError(format string, arguments ...any) error {
 func ExecuteCommand(ctx context.Context, root *cobra.Command, getHint func(error) string) int {
 	hasStarted := false
 	observeStart(root, func() { hasStarted = true })
+	output := &checkedOutput{Writer: root.OutOrStdout()}
+	root.SetOut(output)
 	command, err := root.ExecuteContextC(ctx)
+	if writeErr := output.firstErr.Load(); err == nil && writeErr != nil {
+		err, hasStarted = *writeErr, true
+	}
 	if err == nil {
 		return ExitSuccess
 	}
