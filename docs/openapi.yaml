@@ -901,7 +901,7 @@ components:
         stripe_width: *count
         format_version: *count
         demotion_paused: {type: boolean}
-        moving_slots: *count
+        moving_slots: {type: integer, description: "Slots with a move in progress, plus an estimate of those that wait for the first start of an added node"}
         videos: *count
         hot_videos: *count
         committed_videos: {type: integer, description: Cold or promoted}

@@ -18,7 +18,7 @@ The [fix that was undone](bugs/deletion/overflowed-tombstones.md) let claims cou
 
 Empty disks under a format permit are the same bytes for a new node and for one that has lost everything, and both start with the map that added the node. Only a witness can tell them apart.
 
-1. A map that gives a new group to a node that it adds, or to a silent one whose slots are all still moving to it, marks the node as unregistered. Under such a map the node acknowledges no record, and serves no group.
+1. A map that gives a new group to a node that it adds, or to a silent one whose slots are all still moving to it, marks the node as unregistered. So do [most other additions](bugs/membership/unstarted-node-takes-candidate-slots.md). Under such a map the node acknowledges no record, and serves no group.
 2. Empty disks draw a random ID, and the heartbeat carries it. The leader clears the mark and records the first ID that it sees, in one change of the map.
 3. Disks that find their own ID there existed before any later map without the mark. So, by 1, no earlier disks of the node have acknowledged a record of the new groups, and it counts in those at once. With any other ID it counts as replaced.
 

@@ -87,7 +87,7 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 		{"healthy", "1 if the verdict of the status is healthy.", convertFlag[current.Health.Verdict == status.VerdictHealthy]},
 		{"unassessed_groups", "Groups with too few reachable candidates to count their videos, or with records that could not be compared.", float64(current.UnassessedGroups)},
 		{"unreachable_nodes", "Nodes of the map that did not answer.", float64(unreachableCount)},
-		{"moving_slots", "Slots with a move in progress.", float64(current.MovingSlots)},
+		{"moving_slots", "Slots with a move in progress, or waiting for the first start of an added node.", float64(current.MovingSlots)},
 		{"storage_ratio", "Bytes allocated to records per byte of video.", current.StorageRatio},
 		{"demotion_paused", "1 while an operator has paused demotion.", convertFlag[current.IsDemotionPaused]},
 		{"unreachable_controllers", "Controllers that did not answer.", float64(len(current.ControlPlane.Controllers) - current.ControlPlane.ReachableCount)},

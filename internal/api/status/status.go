@@ -23,7 +23,7 @@ type Cluster struct {
 	ReportedBy       string    `json:"reported_by"`
 	StripeWidth      int       `json:"stripe_width"`
 	IsDemotionPaused bool      `json:"demotion_paused"`
-	MovingSlots      int       `json:"moving_slots"`
+	MovingSlots      int       `json:"moving_slots"` // Includes those that wait for an added node.
 	// FormatVersion is that of the map.
 	FormatVersion clustermap.FormatVersion `json:"format_version"`
 
@@ -219,6 +219,8 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 			}
 		}
 	}
+	// A growth is not finished while its moves wait for the first start of their receivers.
+	cluster.MovingSlots += placement.EstimateWithheldMoves(view.Map)
 	for index := range view.Nodes {
 		if node := &view.Nodes[index]; isCellUnassessed[node.Cell] {
 			isMachineCritical[node.Machine] = true

@@ -43,6 +43,13 @@ func (round leaderRound) hasFreeSpaceReports() bool {
 	return reportCount > 0
 }
 
+// addObservations returns change with the free space and the liveness that round has observed.
+func (round leaderRound) addObservations(current *clustermap.Map, change placement.Change) placement.Change {
+	change.FreeBytes, change.StoredBytes, change.MassFailureRegions = round.freeBytes, round.storedBytes, round.verdict.MassFailureRegions
+	change.IsSilent = round.findSilentNodes(current)
+	return change
+}
+
 // leader is the state of runLeader.
 type leader struct {
 	*controller
@@ -114,14 +121,18 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	for _, reply := range round.replies {
 		maps.Copy(diskIDs, reply.DiskIDs)
 	}
-	if next, hasChanged := placement.RegisterNodes(current, diskIDs); hasChanged {
-		l.logger.Info("registering added nodes", "node_count", len(diskIDs))
-		return next, nil
+	maps.DeleteFunc(diskIDs, func(node clustermap.NodeIndex, _ uint64) bool {
+		return int(node) >= len(current.Nodes) || !current.Nodes[node].IsUnregistered
+	})
+	if len(diskIDs) > 0 {
+		plan, err := placement.PlanChange(current, round.addObservations(current, placement.Change{DiskIDs: diskIDs}))
+		if err == nil {
+			l.logger.Info("registering added nodes", "node_count", len(diskIDs), "move_count", len(plan.Moves))
+		}
+		return plan.Map, err
 	}
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
-		change.FreeBytes, change.StoredBytes, change.MassFailureRegions = round.freeBytes, round.storedBytes, round.verdict.MassFailureRegions
-		change.IsSilent = round.findSilentNodes(current)
-		plan, err := placement.PlanChange(current, change)
+		plan, err := placement.PlanChange(current, round.addObservations(current, change))
 		if err == nil {
 			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
 		}
@@ -139,17 +150,15 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 			return next, nil
 		}
 	}
-	isSilent := round.findSilentNodes(current)
-	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports() || !maps.Equal(l.isSilent, isSilent)
+	change := round.addObservations(current, placement.Change{})
+	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports() || !maps.Equal(l.isSilent, change.IsSilent)
 	if !mayStartMoves && slices.Equal(l.massFailureRegions, round.verdict.MassFailureRegions) {
 		return nil, nil
 	}
-	plan, err := placement.PlanChange(current, placement.Change{
-		FreeBytes: round.freeBytes, StoredBytes: round.storedBytes, MassFailureRegions: round.verdict.MassFailureRegions, IsSilent: isSilent,
-	})
+	plan, err := placement.PlanChange(current, change)
 	if err != nil || plan.IsEmpty() {
 		l.idleEpoch, l.hasFullNodes, l.massFailureRegions = current.Epoch, plan.HasFullNodes, round.verdict.MassFailureRegions
-		l.isSilent = isSilent
+		l.isSilent = change.IsSilent
 		return nil, err
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
@@ -148,7 +149,7 @@ func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.
 	}
 	summary.MovedShare = float64(summary.MoveCount+summary.DeferredMoveCount) / float64(slotCount)
 	changes := make([]protocol.NodeChange, len(next.Nodes))
-	for _, move := range plan.Moves {
+	for _, move := range slices.Concat(plan.Moves, plan.WithheldMoves) {
 		changes[move.From].LostSlotCount++
 		changes[move.To].GainedSlotCount++
 	}

@@ -97,8 +97,8 @@ type Node struct {
 	State                 NodeState
 	// ResumesDraining is set only on a node that was draining when it became StateDown.
 	ResumesDraining bool
-	// IsUnregistered is set from the change that gives new groups to an unstarted node until the controllers have its
-	// heartbeat. Under such a map the node acknowledges no record. It needs FormatVersion3.
+	// IsUnregistered is set from the change that adds a node, or gives it new groups before its start, until the controllers
+	// have its heartbeat. Under such a map the node acknowledges no record. It needs FormatVersion3.
 	IsUnregistered bool
 	// FirstDiskID is the disk ID in that heartbeat, or 0. No earlier disks of the node acknowledged a record of a group
 	// in which it has an unmoved slot.

@@ -213,8 +213,9 @@ func drawChange(t *rapid.T, f fleet, m *clustermap.Map) Change {
 	return changes[rapid.IntRange(0, len(changes)-1).Draw(t, "changeIndex")]
 }
 
-// applyRandomChanges checks each plan, and returns the last map and the change that marks its down nodes up.
-func applyRandomChanges(t *rapid.T) (*clustermap.Map, Change) {
+// applyRandomChanges checks each plan, and returns the last map and the change that marks its down nodes up and registers
+// its added ones. If startsLate, those may stay unregistered during later changes.
+func applyRandomChanges(t *rapid.T, startsLate bool) (*clustermap.Map, Change) {
 	f := fleet{width: rapid.IntRange(3, 9).Draw(t, "width"), nodesPerMachine: rapid.IntRange(1, 2).Draw(t, "nodesPerMachine")}
 	f.nodeCount = (f.width + rapid.IntRange(0, 4).Draw(t, "spareCount")) * f.nodesPerMachine
 	f.hasMixedWeights = rapid.Bool().Draw(t, "hasMixedWeights")
@@ -229,11 +230,14 @@ func applyRandomChanges(t *rapid.T) (*clustermap.Map, Change) {
 			continue
 		}
 		checkPlan(t, m, plan)
+		if registration := describeRegistration(plan.Map); len(registration.DiskIDs) > 0 && (!startsLate || rapid.Bool().Draw(t, "starts")) {
+			plan = planCheckedChange(t, plan.Map, registration)
+		}
 		ends, stride := listMoveEnds(plan.Map), rapid.IntRange(1, 4).Draw(t, "endStride")
 		m, _ = EndMoves(plan.Map, slices.DeleteFunc(ends, func(end MoveEnd) bool { return (int(end.Group)+end.Slot)%stride != 0 }))
 	}
 	// Once every node that is down has returned, all accepted changes complete.
-	var recovery Change
+	recovery := describeRegistration(m)
 	for _, node := range m.Nodes {
 		if node.State == clustermap.StateDown {
 			recovery.MarkUp = append(recovery.MarkUp, node.Name)
@@ -244,7 +248,7 @@ func applyRandomChanges(t *rapid.T) (*clustermap.Map, Change) {
 
 func TestRandomChangeSequencesKeepInvariantsAndConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m, recovery := applyRandomChanges(t)
+		m, recovery := applyRandomChanges(t, rapid.Bool().Draw(t, "startsLate"))
 		final, _ := completeChange(t, m, recovery)
 		for index, node := range final.Map.Nodes {
 			if groups := final.Map.GetNodeGroups(clustermap.NodeIndex(index)); node.State != clustermap.StateActive && len(groups) > 0 {

@@ -80,8 +80,12 @@ func (p *pool) chooseReceiver(group uint32, position int) *member {
 		candidate := p.members[(offset+index)%len(p.members)]
 		need := p.computeNeed(candidate, getRole(position))
 		isBetter := need > bestNeed
-		if best != nil && best.isFull != candidate.isFull {
+		switch {
+		case best == nil:
+		case best.isFull != candidate.isFull:
 			isBetter = best.isFull
+		case !p.m.Nodes[slot.Node].State.IsServing() && p.m.Nodes[best.node].IsUnregistered != p.m.Nodes[candidate.node].IsUnregistered:
+			isBetter = p.m.Nodes[best.node].IsUnregistered // A repair does not wait for a first start.
 		}
 		if isBetter && p.canReceive(slots, position, candidate) {
 			best, bestNeed = candidate, need

@@ -24,8 +24,8 @@ func (p *pool) fillGroups(groups []uint32) {
 	}
 }
 
-// needsOldMembersForNewGroups reports whether the nodes added after the first oldNodeCount are too few to hold most new
-// groups by themselves. Uploads could then not fill them without filling the old nodes too.
+// needsOldMembersForNewGroups reports whether the nodes that are unregistered or added after the first oldNodeCount are too few
+// to hold most new groups by themselves. Uploads could then not fill them without filling the old nodes too.
 func (p *pool) needsOldMembersForNewGroups(oldNodeCount int) bool {
 	if len(p.unassignedGroups) == 0 {
 		return false
@@ -33,7 +33,7 @@ func (p *pool) needsOldMembersForNewGroups(oldNodeCount int) bool {
 	p.computeQuotas(len(p.unassignedGroups))
 	oldQuota, hasAddedMember := 0, false
 	for _, member := range p.members {
-		if int(member.node) < oldNodeCount {
+		if int(member.node) < oldNodeCount && !p.m.Nodes[member.node].IsUnregistered {
 			oldQuota += member.quota
 		} else {
 			hasAddedMember = true

@@ -85,8 +85,25 @@ func (f fleet) createSingleCellMap(t testingT) *clustermap.Map {
 	return m
 }
 
-// applyChange plans change and checks the plan against the package invariants.
+// applyChange is planCheckedChange for added nodes that start at once. The result includes the moves of their registration.
 func applyChange(t testingT, current *clustermap.Map, change Change) Plan {
+	t.Helper()
+	plan := planCheckedChange(t, current, change)
+	if len(change.Add) == 0 {
+		return plan
+	}
+	registration := describeRegistration(plan.Map)
+	registration.IsSilent, registration.FreeBytes, registration.StoredBytes = change.IsSilent, change.FreeBytes, change.StoredBytes
+	if len(registration.DiskIDs) > 0 {
+		started := planCheckedChange(t, plan.Map, registration)
+		plan.Map, plan.Moves, plan.WithheldMoves = started.Map, append(plan.Moves, started.Moves...), nil
+		plan.DeferredMoveCount = started.DeferredMoveCount
+	}
+	return plan
+}
+
+// planCheckedChange plans change and checks the plan against the package invariants.
+func planCheckedChange(t testingT, current *clustermap.Map, change Change) Plan {
 	t.Helper()
 	plan, err := PlanChange(current, change)
 	if err != nil {
@@ -154,6 +171,8 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 		t.Fatalf("slot %+v became %+v, whose node is %s", before, after, next.Nodes[after.Node].State)
 	case after.Node != source && after.Previous != source:
 		t.Fatalf("slot %+v became %+v, which omits the node that has the data", before, after)
+	case isVoluntary && next.Nodes[after.Node].IsUnregistered:
+		t.Fatalf("slot %+v became %+v, whose node is unregistered", before, after)
 	case isVoluntary && before.Previous != clustermap.NoNode:
 		t.Fatalf("slot %+v started a second move: %+v", before, after)
 	}
@@ -176,6 +195,17 @@ func listMoveEnds(m *clustermap.Map) []MoveEnd {
 		}
 	}
 	return ends
+}
+
+// describeRegistration returns the change that follows the first heartbeats of all unregistered nodes of m.
+func describeRegistration(m *clustermap.Map) Change {
+	diskIDs := map[clustermap.NodeIndex]uint64{}
+	for index, node := range m.Nodes {
+		if node.IsUnregistered {
+			diskIDs[clustermap.NodeIndex(index)] = 1
+		}
+	}
+	return Change{DiskIDs: diskIDs}
 }
 
 // completeChange applies change, then ends moves and plans again until no move

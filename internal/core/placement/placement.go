@@ -12,6 +12,7 @@
 //     unsynced candidates stay within the fault budget.
 //   - In a group that lacks more candidates than the fault budget, no move from a
 //     running node starts while a silent node of that region holds a slot.
+//   - No move from a serving node to an unregistered one starts.
 //   - A move that cannot start now is deferred. The planner keeps no state: an
 //     empty Change derives the remaining moves from the map.
 package placement
@@ -71,6 +72,8 @@ type Change struct {
 	StoredBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
+	// DiskIDs registers the unregistered nodes that have sent a heartbeat, each with the disk ID in it.
+	DiskIDs map[clustermap.NodeIndex]uint64
 	// AcceptsDataLoss permits the removal of silent nodes beyond the fault budget, and of a whole cell in which no node runs.
 	AcceptsDataLoss bool
 	// MassFailureRegions, unless it is empty, restricts the moves to the slots of down or removed nodes of the other regions.
@@ -90,7 +93,9 @@ type Plan struct {
 	Map *clustermap.Map
 	// Moves start in Map, in ascending order of group and slot.
 	Moves []Move
-	// ChangedNodeCount counts added nodes, and changes of state or weight.
+	// WithheldMoves would start in Map if their receivers were registered. DeferredMoveCount includes them.
+	WithheldMoves []Move
+	// ChangedNodeCount counts added nodes, registrations, and changes of state or weight.
 	ChangedNodeCount                int
 	AddedGroupCount, AddedCellCount int
 	// DeferredMoveCount counts the moves that wait for another move to end or
@@ -174,6 +179,7 @@ func PlanChange(current *clustermap.Map, change Change) (Plan, error) {
 func planChange(current *clustermap.Map, change Change) (Plan, error) {
 	next := current.Clone()
 	next.Epoch++
+	registerNodes(next, change.DiskIDs)
 	rebuiltRegion, err := applyMembership(current, next, change)
 	if err != nil {
 		return Plan{}, err
@@ -212,6 +218,8 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		}
 	}
 	requireRegistration(current, next, change.IsSilent)
+	plan.WithheldMoves = withholdMoves(current, next)
+	plan.DeferredMoveCount += len(plan.WithheldMoves)
 	plan.recordDifferences(current)
 	return plan, next.Validate()
 }
@@ -223,7 +231,8 @@ func (p *Plan) recordDifferences(current *clustermap.Map) {
 	p.AddedGroupCount = len(next.Groups) - len(current.Groups)
 	p.AddedCellCount = max(0, countCells(next)-current.GetCellCount())
 	for index, node := range next.Nodes {
-		if index >= len(current.Nodes) || node.State != current.Nodes[index].State || node.Weight != current.Nodes[index].Weight {
+		if index >= len(current.Nodes) || node.State != current.Nodes[index].State || node.Weight != current.Nodes[index].Weight ||
+			current.Nodes[index].IsUnregistered && !node.IsUnregistered {
 			p.ChangedNodeCount++
 		}
 	}

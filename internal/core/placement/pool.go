@@ -25,6 +25,8 @@ type member struct {
 	target     float64
 	slotCount  int
 	roleCounts [roleCount]int
+	// firstCreated is the lowest Group.Created of the node's slots that are not moving, or 0 if it has none.
+	firstCreated clustermap.Epoch
 	// quota is the number of slots that fillGroups has yet to assign to the node.
 	quota int
 	// isFull means that a move to the node might never end.
@@ -123,6 +125,9 @@ func (p *pool) addGroup(group uint32) {
 	for position, slot := range slots {
 		if holder := p.memberByNode[slot.Node]; holder != nil {
 			holder.countSlots(position, 1)
+			if created := p.m.Groups[group].Created; slot.Previous == clustermap.NoNode && (holder.firstCreated == 0 || created < holder.firstCreated) {
+				holder.firstCreated = created
+			}
 		}
 	}
 }

@@ -181,11 +181,18 @@ func (r *rebalancer) moveRandomSlot(source, receiver *member, role int) bool {
 	for index := range addresses {
 		address := addresses[(offset+index)%len(addresses)]
 		slots := r.getSlots(address.group)
-		if slots[address.position].Node == source.node &&
+		if slots[address.position].Node == source.node && !r.skipsNewGroup(address.group, receiver) &&
 			r.canStartVoluntaryMove(address.group, address.position) && r.canReceive(slots, address.position, receiver) {
 			r.assignSlot(address.group, address.position, receiver)
 			return true
 		}
 	}
 	return false
+}
+
+// skipsNewGroup reports whether receiver has only slots of later growth steps, and group is no older than those. Like
+// pool.spreadsNewGroups, this makes an added node fill its deficit with slots that have data.
+func (r *rebalancer) skipsNewGroup(group uint32, receiver *member) bool {
+	created := r.m.Groups[group].Created
+	return r.isStrict && receiver.firstCreated > r.m.Groups[r.groups[0]].Created && created >= receiver.firstCreated && created != r.m.Epoch
 }

@@ -49,12 +49,12 @@ func describeGrowth(current *clustermap.Map, countPerRegion int) placement.Chang
 func TestAddedNodeIsRegisteredOnce(t *testing.T) {
 	first := placementtest.CreateMap(t, 3, 3)
 	grown, added := applyAndDecode(t, first, describeGrowth(first, 4)), clustermap.NodeIndex(len(first.Nodes))
-	registered, hasChanged := placement.RegisterNodes(grown, map[clustermap.NodeIndex]uint64{0: 5, added: 1 << 63})
-	checkEncodings(t, grown, registered)
-	if nodes := registered.Nodes; !hasChanged || nodes[0] != first.Nodes[0] || nodes[added].FirstDiskID != 1<<63 || !nodes[added+1].IsUnregistered {
-		t.Errorf("hasChanged=%t nodes=%+v, expected the registration of only node=%d", hasChanged, nodes, added)
+	registered := applyAndDecode(t, grown, placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{0: 5, added: 1 << 63}})
+	if nodes := registered.Nodes; nodes[added].IsUnregistered || nodes[0] != first.Nodes[0] || nodes[added].FirstDiskID != 1<<63 || !nodes[added+1].IsUnregistered {
+		t.Errorf("nodes=%+v, expected the registration of only node=%d", nodes, added)
 	}
-	if _, hasChanged := placement.RegisterNodes(registered, map[clustermap.NodeIndex]uint64{added: 7}); hasChanged {
+	repeated := applyAndDecode(t, registered, placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{added: 7}})
+	if !slices.Equal(repeated.Nodes, registered.Nodes) {
 		t.Error("later disks were registered too")
 	}
 }
@@ -81,15 +81,18 @@ func TestGrowthBeforeFinalizationNeedsNoNewFormat(t *testing.T) {
 	applyAndDecode(t, grown, placement.Change{MarkDown: []string{grown.Nodes[len(first.Nodes)].Name}})
 }
 
-// growInTwoSteps adds nodes, and then groups. It returns a node of the addition that has a new group and awaits no registration.
-func growInTwoSteps(t *testing.T, first *clustermap.Map, isAddedSilent bool) (violation error) {
+// growInTwoSteps adds nodes before the finalization of an upgrade, and then groups under growthVersion. It returns a node of
+// the addition that has a new group and awaits no registration.
+func growInTwoSteps(t *testing.T, growthVersion clustermap.FormatVersion, isAddedSilent bool) (violation error) {
+	first := placementtest.CreateMap(t, 3, 3).Clone()
+	first.FormatVersion = clustermap.FormatVersion2
 	addition := describeGrowth(first, 6)
 	addition.Grow = false
 	added, isSilent := applyAndDecode(t, first, addition), map[clustermap.NodeIndex]bool{}
 	for index := range added.Nodes {
 		isSilent[clustermap.NodeIndex(index)] = isAddedSilent || index < len(first.Nodes)
 	}
-	grown := applyAndDecode(t, added, placement.Change{Grow: true, IsSilent: isSilent})
+	grown := applyAndDecode(t, added.RaiseFormatVersion(growthVersion), placement.Change{Grow: true, IsSilent: isSilent})
 	if len(grown.Groups) == len(first.Groups) {
 		t.Fatal("the growth adds no group")
 	}
@@ -111,12 +114,10 @@ func growInTwoSteps(t *testing.T, first *clustermap.Map, isAddedSilent bool) (vi
 // Without the mark, empty disks count as replaced, and their new group needs an answer from every candidate.
 func TestNodesThatGetGroupsInALaterChangeAreRegistered(t *testing.T) {
 	for _, isAddedSilent := range []bool{true, false} {
-		testsupport.RequireSuccess(t, growInTwoSteps(t, placementtest.CreateMap(t, 3, 3), isAddedSilent))
+		testsupport.RequireSuccess(t, growInTwoSteps(t, clustermap.FormatVersion3, isAddedSilent))
 	}
 }
 
 func TestNodesThatGetGroupsBeforeFinalizationAreRegistered(t *testing.T) {
-	first := placementtest.CreateMap(t, 3, 3).Clone()
-	first.FormatVersion = clustermap.FormatVersion2
-	knownbug.ExpectFailure(t, growInTwoSteps(t, first, true))
+	knownbug.ExpectFailure(t, growInTwoSteps(t, clustermap.FormatVersion2, true))
 }

@@ -11,7 +11,7 @@ func TestSlotsReachAnAddedSiblingInFewPlans(t *testing.T) {
 	const maxPlanCount = 10
 	for _, seed := range []int{16219052257593112612 - 1<<64, 600013978828} {
 		plan := rapid.Custom(func(t *rapid.T) Plan {
-			m, recovery := applyRandomChanges(t)
+			m, recovery := applyRandomChanges(t, false)
 			return applyChange(t, m, recovery)
 		}).Example(seed)
 		for range maxPlanCount {

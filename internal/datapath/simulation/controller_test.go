@@ -106,9 +106,11 @@ func (cluster *cluster) runController() {
 		if cluster.isControllerDown {
 			return
 		}
-		if next, hasChanged := placement.RegisterNodes(cluster.currentMap, diskIDs); hasChanged {
+		if len(diskIDs) > 0 {
 			cluster.counts["registrations"]++
-			cluster.publishMapLocked(next)
+			if err := cluster.changeMapLocked(placement.Change{DiskIDs: diskIDs}); err != nil {
+				cluster.failLocked(nil, "register nodes: %v", err)
+			}
 		} else if next, hasChanged := placement.EndMoves(cluster.currentMap, cluster.collectMoveEndsLocked()); hasChanged {
 			cluster.publishMapLocked(next)
 		} else if epoch := cluster.currentMap.Epoch; epoch != idleEpoch {
@@ -169,6 +171,18 @@ func (cluster *cluster) changeMapLocked(change placement.Change) error {
 		cluster.traceLocked(nil, "change: added=%d drain=%v remove=%v down=%v up=%v rebuild=%q",
 			len(change.Add), change.Drain, change.Remove, change.MarkDown, change.MarkUp, change.RebuildRegion)
 		cluster.counts["slot moves"] += len(plan.Moves)
+		cluster.publishMapLocked(plan.Map)
+	}
+	return err
+}
+
+// addUnmarkedNodesLocked plans an addition as before the finalization of an upgrade, so slots move to the nodes before they start.
+func (cluster *cluster) addUnmarkedNodesLocked(added ...placement.NodeSpec) error {
+	unfinalized := cluster.currentMap.Clone()
+	unfinalized.FormatVersion = min(unfinalized.FormatVersion, clustermap.FormatVersion2)
+	plan, err := placement.PlanChange(unfinalized, placement.Change{Add: added})
+	if err == nil {
+		plan.Map.FormatVersion = cluster.currentMap.FormatVersion
 		cluster.publishMapLocked(plan.Map)
 	}
 	return err

@@ -11,8 +11,8 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 )
 
-// growInTwoSteps adds stopped nodes with empty disks, and then a group of which they are all the holders. Their stored map is
-// that of the addition, unless hasNewestMap. It returns the holders by slot.
+// growInTwoSteps adds stopped nodes with empty disks and without a mark, and then a group of which they are all the holders.
+// Their stored map is that of the addition, unless hasNewestMap. It returns the holders by slot.
 func (cluster *cluster) growInTwoSteps(hasNewestMap bool) (group uint32, holders []*node) {
 	var addition placement.Change
 	for _, region := range cluster.getMap().Regions {
@@ -24,7 +24,7 @@ func (cluster *cluster) growInTwoSteps(hasNewestMap bool) (group uint32, holders
 	var err error
 	cluster.withLock(func() {
 		nodeCount := len(cluster.nodes)
-		if err = cluster.changeMapLocked(addition); err != nil {
+		if err = cluster.addUnmarkedNodesLocked(addition.Add...); err != nil {
 			return
 		}
 		added = slices.Clone(cluster.nodes[nodeCount:])

@@ -1,26 +1,37 @@
-# With a region down, writes fail until an added node runs (open)
+# An added node that had not started counted as a failed machine
 
-**Found by** an independent test of client histories. With one link cut, 9 of 2,401 deletes and 4 of 2,405 uploads failed during six additions. With a region down and unstarted nodes in every region, up to all of them did. Release 0.5.0 fails too.
+**Found by** independent tests of client histories. With one link cut, 9 of 2,401 deletes and 4 of 2,405 uploads failed during six additions, and with a region down up to all of them.
+With one unstarted node per region, 30 of 30 demotions failed without any fault. After the loss of a region and one machine, listings failed, and 37 of 200 videos got `503` once the survivors had restarted. No record was lost.
 
-**Cause.** `cluster add` moves candidate slots to a node that has never run. A write counts only current holders, and needs all six outside a missing region.
+**Cause.** `cluster add` moved slots to nodes that had never run. Every quorum and every stripe needs a moving slot's receiver.
 
-**Tried and reverted.** Every added node [registered](../../synced-without-a-quorum.md), and its region and cell were rebalanced only afterwards. On processes, none of 3,365 uploads and as many deletes failed.
-But the plan that adds new groups is the only one that can tell them from those with data. When the rebalancing may take either, [a small growth leaves the old nodes full](growth-left-new-nodes-empty.md) again:
-from 10 to 18 nodes per region, one kept 87 slots with data instead of 60. `cluster add` also no longer showed how much would move, and the status had no moves for a moment after the node's start.
+**Fix.** Every added node awaits a [registration](../../synced-without-a-quorum.md), unless the addition gives it slots of a failed node. The planner plans as before, and then undoes the moves from serving nodes to unregistered ones.
+The map that registers a node starts its moves. A repair prefers a registered receiver.
 
-**Tried and reverted: the slots return.** While no node of a region sent heartbeats, the leader reversed the candidate moves to silent nodes that had completed no move, as a mark-down does after `repair.delay`.
-On 12 nodes, 52 of 60 deletes had failed 15 s after the loss of a region, and then none did. An independent test found three faults:
+**Why it is safe.** No quorum rule and no format has changed. Until the registration, the slot lists of the existing groups are those from before the addition, so their quorums are too.
+The move then starts as any deferred move does, under a new version of its group. An undone move leaves a valid map, because its source stayed listed, so no other move of the plan used that machine.
 
-- The restart of one controller silences its region for a moment, so the rule also fired in an ordinary growth.
-- An unstarted node stays listed as the previous holder of a reversed slot, and then no longer looks unstarted. In the next outage, 9 to 18 of 40 deletes failed again.
-- The planner panicked on a new group of an unregistered node.
+An earlier attempt also delayed the moves, and was reverted for three side effects:
 
-It also did nothing for a cut link, and the previous holder lost its claim to be synced until it had pulled from a quorum.
+| Side effect | Now |
+| --- | --- |
+| The later moves took new, empty groups, so [a small growth left the old nodes full](growth-left-new-nodes-empty.md) | A node whose only settled slots are of a later growth step takes slots of older groups first |
+| `cluster add` did not show how much would move | The plan keeps the undone moves, and counts them as later ones |
+| The status had no moves for a moment after the node's start | It counts the slots that unregistered nodes lack, and one map both registers and moves |
 
-**Reads, listings and demotions too.** A later test of client histories showed that a read quorum also needs a moving slot's receiver. With two unstarted nodes in a group, a region and one machine
-that fail together exceed it: listings fail, and after a restart of the survivors 37 of 200 videos got `503`. Demotions fail without any fault. No record is lost.
-The previous holder cannot count alone, because nothing tells a receiver that has never run from one that has acknowledged a delete and stopped.
+**Cost.** Moves begin about a second after a node's start, need the controllers' quorum then, and wait while a region has a mass failure. The plan of an addition has `move_count` 0. Reads and writes are unchanged.
 
-**Left to try.** Give the planner the size of each group. Or let a previous holder acknowledge for an unregistered receiver, and make the registration a new version of the group.
+**Tests.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts`, `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts`, `TestDemotionSucceedsBeforeAddedNodesStart`,
+`TestPlanShowsTheMovesThatTheRegistrationStarts`, and those of `placement/withheld_test.go`.
 
-**Tests.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts` and `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts` are the expected failures.
+## What failed
+
+**The slots return.** While no node of a region sent heartbeats, the leader reversed the candidate moves to silent nodes. A controller's restart triggered it, the unstarted node stayed listed as a previous holder,
+and the planner panicked on a new group of an unregistered node.
+
+**The previous holder answers for the receiver.** Not built. Nothing tells a receiver that has never run from one that has acknowledged a delete and stopped, and it would not help writes.
+
+## Still open
+
+Release 0.5.0 cannot decode the mark, so before an upgrade is finalized the slots move at once. They also do to a node that replaces a failed one in the same change, and after a recovery of the controllers, which clears the marks.
+`TestUnstartedNodeBlocksNoDeleteBeforeFinalization` and `TestUnstartedNodeBlocksNoReadBeforeFinalization` are the expected failures.

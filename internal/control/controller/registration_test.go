@@ -1,0 +1,43 @@
+package controller
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+func TestPlanShowsTheMovesThatTheRegistrationStarts(t *testing.T) {
+	first, round := membershiptest.CreateMap(t, 5), leaderRound{pollRound: &pollRound{}}
+	for index := range first.Nodes {
+		round.responsive.Add(clustermap.NodeIndex(index))
+	}
+	request := protocol.ChangeRequest{Add: []protocol.NewNode{{Name: "east-9", Region: "east", Address: "east-9.invalid:1"}}}
+	added, plan, err := planChange(first, request, round.pollRound)
+	testsupport.RequireSuccess(t, err)
+	gainedCount := plan.Nodes[slices.IndexFunc(plan.Nodes, func(node protocol.NodeChange) bool { return node.Name == "east-9" })].GainedSlotCount
+	if plan.MoveCount != 0 || gainedCount == 0 || plan.DeferredMoveCount < gainedCount || plan.MovedShare == 0 {
+		t.Fatalf("plan=%+v, expected only later moves", plan)
+	}
+
+	l, node := leader{controller: &controller{logger: slog.New(slog.DiscardHandler)}}, clustermap.NodeIndex(len(first.Nodes))
+	if next, err := l.planNextMap(added, round); next != nil || err != nil {
+		t.Fatalf("hasNextMap=%t err=%v before the node's first heartbeat", next != nil, err)
+	}
+	round.responsive.Add(node)
+	// The second entry is of a newer map than the leader's.
+	round.replies = map[string]pollReply{"east-controller": {DiskIDs: map[clustermap.NodeIndex]uint64{node: 7, node + 1: 8}}}
+	registered, err := l.planNextMap(added, round)
+	testsupport.RequireSuccess(t, err)
+	if moveCount := membership.DescribeMap(registered).MoveCount; registered.Nodes[node].FirstDiskID != 7 || moveCount < gainedCount*9/10 {
+		t.Errorf("node=%+v moveCount=%d, expected its registration and about %d moves", registered.Nodes[node], moveCount, gainedCount)
+	}
+	if next, err := l.planNextMap(registered, round); next != nil || err != nil {
+		t.Errorf("hasNextMap=%t err=%v for a repeated heartbeat", next != nil, err)
+	}
+}
