@@ -53,6 +53,8 @@ type sourceCursor struct {
 	skippedAt time.Time // When position last passed deletions that this node did not get.
 	// As of pulledAt, this node had every deletion that the source logged after completeSince.
 	completeSince, pulledAt time.Time
+	// sourceConfirmedAt is at most the end of the source's own coverage as of that pull. It is zero if the source was behind.
+	sourceConfirmedAt time.Time
 	// extraMargin extends both pullMargin and maxPullDuration for the pull that repeats a late one.
 	extraMargin time.Duration
 }
@@ -135,9 +137,8 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		state.answeredAt = time.Now()
 		state.Freshness.UpdateState((*freshness.State).RecordAdmission)
 	} else {
-		// A former process is not isolated, because its peers answer pings. But they announce deletions to its replacement.
 		if state.wasRefused {
-			state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordRefusal(time.Now()) })
+			state.handleRefusal(ctx, view)
 		}
 		state.monitorTrigger.Fire() // This node may be isolated.
 	}
@@ -224,6 +225,9 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		}
 		if cursor.completeSince = getStartTime(pulled.UptimeMillis); cursor.skippedAt.After(cursor.completeSince) {
 			cursor.completeSince = cursor.skippedAt
+		}
+		if !pulled.IsBehind {
+			cursor.sourceConfirmedAt = sentAt.Add(-time.Duration(pulled.UnconfirmedMillis) * time.Millisecond)
 		}
 		state.cursors[reply.Node] = cursor
 		state.offerHistory(reply.Node, int(pulled.HistoryCount))

@@ -5,8 +5,8 @@
 //
 //   - A gap is a deletion log that is too short, a suspend or a gap marker. It starts a new generation, which makes
 //     all data of earlier generations stale. A group's records are stale until a later tombstone round.
-//   - A node is behind from a pause, an isolation, a refusal by its sources or a gap in its log, until it has its
-//     backlog and its history. Whatever it sends meanwhile is stale.
+//   - A node is behind from a pause, an isolation, a refusal by all its sources or a gap in its log, until it has
+//     its backlog and its history. Whatever it sends meanwhile is stale.
 //   - A node is late once it has been behind and connected for LateDelay. Every read then needs a recent lookup.
 //
 // State is the state machine, which does no I/O and reads no clock. Tracker shares one State among goroutines.
@@ -48,7 +48,7 @@ type State struct {
 	silentAt   time.Time // The latest instant at which the other regions had been silent for IsolationDelay.
 	behindAt   time.Time // The latest instant at which the node may have missed deletions. Zero unless it is behind.
 	lateAt     time.Time // When the node becomes late. Zero unless it has been behind and connected.
-	isRefused  bool      // A source has refused a pull since another region last answered one.
+	refusedAt  time.Time // When a source first refused a pull since another region last answered one, or zero.
 	// roundGenerations has, by group, the generation in which its latest complete tombstone round began.
 	roundGenerations map[uint32]cache.Generation
 	evidence         evidenceTable
@@ -96,14 +96,15 @@ func (state *State) RecordGap() {
 // RecordBacklog makes the node behind, because other nodes have logged deletions that it lacks.
 func (state *State) RecordBacklog(now time.Time) { state.behindAt = now }
 
-// RecordRefusal takes a round of pulls with a refusal and no answer from another region. It makes the node behind.
+// RecordRefusal takes a round of pulls with a refusal and no answer from another region.
 func (state *State) RecordRefusal(now time.Time) {
-	state.RecordBacklog(now)
-	state.isRefused = true
+	if state.refusedAt.IsZero() {
+		state.refusedAt = now
+	}
 }
 
 // RecordAdmission takes a round of pulls that another region has answered. It ends no backlog.
-func (state *State) RecordAdmission() { state.isRefused = false }
+func (state *State) RecordAdmission() { state.refusedAt = time.Time{} }
 
 // RecordCatchUp takes a confirmation that began at startedAt, after which the node also had its history. A slow one
 // ends no backlog, because the announcements since startedAt may still be queued behind it.
@@ -162,8 +163,10 @@ func (state *State) IsLate() bool {
 	return !state.lateAt.IsZero() && !state.observedAt.Before(state.lateAt)
 }
 
-// IsLateAndRefused reports whether every read needs a lookup while the other regions refuse this node's calls.
-func (state *State) IsLateAndRefused() bool { return state.isRefused && state.IsLate() }
+// IsRefused reports whether the other regions refuse this node's calls, and it is late or they have done so for LateDelay.
+func (state *State) IsRefused() bool {
+	return !state.refusedAt.IsZero() && (state.IsLate() || state.observedAt.Sub(state.refusedAt) >= LateDelay)
+}
 
 // GetLateTime returns when the node becomes late unless it catches up, or the zero time.
 func (state *State) GetLateTime() time.Time { return state.lateAt }

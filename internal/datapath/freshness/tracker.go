@@ -11,9 +11,9 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// ErrPullsRefused reports a node that cannot serve reads, because no other region admits its calls.
+// ErrPullsRefused reports a node whose calls no other region admits.
 var ErrPullsRefused = errors.New("the other regions refuse this node, because they do not find it at its address " +
-	"in the cluster map, so it cannot confirm deletions and reads fail through it")
+	"in the cluster map, so writes fail through it, and reads may")
 
 // Tracker is a State that is safe for concurrent use. Its methods are those of State.
 type Tracker struct {
@@ -98,11 +98,11 @@ func (tracker *Tracker) IsIsolated() bool {
 	return tracker.state.IsIsolated()
 }
 
-// CheckAdmission returns ErrPullsRefused while State.IsLateAndRefused.
+// CheckAdmission returns ErrPullsRefused while State.IsRefused.
 func (tracker *Tracker) CheckAdmission() error {
 	tracker.mutex.RLock()
 	defer tracker.mutex.RUnlock()
-	if tracker.state.IsLateAndRefused() {
+	if tracker.state.IsRefused() {
 		return ErrPullsRefused
 	}
 	return nil

@@ -2,24 +2,24 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// blockRemoteDials makes the other regions refuse the calls of target except pings, and fail their own calls to it.
-func (cluster *cluster) blockRemoteDials(target *node) {
+// blockRemoteDials makes the other regions refuse the calls of targets except pings, and fail their own calls to those.
+func (cluster *cluster) blockRemoteDials(targets ...*node) {
 	cluster.setInterceptor(func(current step) error {
 		switch {
 		case current.caller == nil || current.caller.region == current.process.region:
 			return nil
-		case current.process.node == target:
+		case slices.Contains(targets, current.process.node):
 			return errInjected
-		case current.caller.node == target && current.method != uint8(wire.Ping):
+		case slices.Contains(targets, current.caller.node) && current.method != uint8(wire.Ping):
 			return rpc.ErrRefused
 		}
 		return nil
@@ -68,18 +68,70 @@ func TestRestartOfOtherRegionsIsNoRefusal(t *testing.T) {
 	})
 }
 
-// See journal/bugs/deletion/undialable-node-passed-health-check.md.
 func TestUndialableNodeServesItsReplicas(t *testing.T) {
 	t.Parallel()
-	var violation error
-	runSimulation(t, getScenarioSettings(), func(cluster *cluster) {
-		subject, target := cluster.createHotVideo(), cluster.getHolder(0)
-		cluster.requireSuccess(cluster.readVideo(target, subject))
+	for _, isRestarted := range []bool{false, true} {
+		simulateCachedReplica(t, func(cluster *cluster, target *node, deleted *video) {
+			kept := cluster.createHotVideo()
+			cluster.blockRemoteDials(target)
+			if isRestarted {
+				cluster.crashNodes(target)
+				cluster.startNodes(target)
+			}
+			time.Sleep(10 * time.Second)
+			cluster.requireSuccess(cluster.readFirstChunk(target, deleted))
+			cluster.requireDeletionReaches(target, deleted)
+			for range 10 {
+				cluster.requireSuccess(cluster.readVideo(target, kept))
+				time.Sleep(3 * time.Second)
+			}
+		})
+	}
+}
+
+// No node of the region gets the deletion, and they admit each other.
+func TestRefusedNodesDoNotConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	simulateCachedReplica(t, func(cluster *cluster, target *node, deleted *video) {
+		cluster.blockRemoteDials(cluster.listRegionNodes(target.region)...)
+		cluster.requireDeletionReaches(target, deleted)
+	})
+}
+
+// The other nodes of the region are down during the deletion, and their new logs lack it.
+func TestUndialableNodeIsNotConfirmedByRestartedSenders(t *testing.T) {
+	t.Parallel()
+	simulateCachedReplica(t, func(cluster *cluster, target *node, deleted *video) {
+		senders := slices.DeleteFunc(cluster.listRegionNodes(target.region), func(member *node) bool { return member == target })
+		cluster.crashNodes(senders...)
 		cluster.blockRemoteDials(target)
+		cluster.requireDeletionReaches(target, deleted)
+		cluster.startNodes(senders...)
 		time.Sleep(10 * time.Second)
-		violation = cluster.readVideo(target, subject)
+		if !cluster.getProcess(target).dataPath.Freshness.IsBehind() {
+			cluster.fail(nil, "node=%s counts as confirmed by logs that began after its last confirmation", target.name)
+		}
+	})
+}
+
+// simulateCachedReplica runs scenario with a video that target has as a replica and in its cache, and then heals the network.
+func simulateCachedReplica(t *testing.T, scenario func(cluster *cluster, target *node, subject *video)) {
+	settings := getScenarioSettings()
+	settings.cacheBytes = 8 << 20
+	runSimulation(t, settings, func(cluster *cluster) {
+		subject, target := cluster.createHotVideo(), cluster.getHolder(0)
+		cluster.cacheFirstChunk(target, subject)
+		scenario(cluster, target, subject)
 		cluster.setInterceptor(nil)
 		cluster.finishScenario()
 	})
-	knownbug.ExpectFailure(t, violation)
+}
+
+// requireDeletionReaches deletes subject in another region, and checks that target has stopped serving it after 5 s.
+func (cluster *cluster) requireDeletionReaches(target *node, subject *video) {
+	cluster.requireSuccess(cluster.deleteVideo(cluster.getHolder(3), subject))
+	time.Sleep(5 * time.Second)
+	if err := cluster.checkNoGatewayServes(subject, target); err != nil {
+		cluster.fail(nil, "%v", err)
+	}
 }

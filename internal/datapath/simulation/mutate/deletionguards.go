@@ -80,7 +80,17 @@ func listDeletionGuards() []guard {
 			"TestRefusedProcessServesNoDeletedVideo",
 		},
 		{
-			"refused pulls fail the health check", "internal/datapath/deletion/confirm.go",
+			"a refused node adopts only the time of a sender's confirmation", "internal/datapath/deletion/confirm.go",
+			"sentAt.Add(-time.Duration(pulled.UnconfirmedMillis) * time.Millisecond)", "sentAt",
+			"TestRefusedNodesDoNotConfirmEachOther",
+		},
+		{
+			"a refused node adopts no coverage from a short log", "internal/datapath/deletion/refusal.go",
+			"!cursor.completeSince.After(ownConfirmedAt) && ", "",
+			"TestUndialableNodeIsNotConfirmedByRestartedSenders",
+		},
+		{
+			"refused pulls fail the health check", "internal/datapath/deletion/refusal.go",
 			"tracked.RecordRefusal(time.Now())", "tracked.RecordBacklog(time.Now())",
 			"TestUndialableNodeFailsHealthCheckUntilAdmitted",
 		},
