@@ -119,6 +119,7 @@ func simulateCachedReplica(t *testing.T, scenario func(cluster *cluster, target 
 	settings := getScenarioSettings()
 	settings.cacheBytes = 8 << 20
 	runSimulation(t, settings, func(cluster *cluster) {
+		cluster.waitUntilReady() // Records that the cluster's start has made stale need another region.
 		subject, target := cluster.createHotVideo(), cluster.getHolder(0)
 		cluster.cacheFirstChunk(target, subject)
 		scenario(cluster, target, subject)
