@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
 // branchEnds has the last segment of each branch of a journal that no other branch covers.
@@ -123,4 +124,20 @@ func (e branchEnds) buildLineage(last journal.Branch, options RebuildOptions) jo
 func (e branchEnds) listUncoveredChanges(own journal.Branch) []journal.Branch {
 	isCovered := func(other journal.Branch) bool { return own.CoversBatch(other.Lineage.LastChange) }
 	return slices.DeleteFunc(slices.Clone(e.branches), isCovered)
+}
+
+// readForeignChanges is listUncoveredChanges for the branch of a database, also before the takeover that follows its
+// migration. That takeover moves the discarded batches from s3_journal to the head, so the table is read first.
+func (e branchEnds) readForeignChanges(ctx context.Context, q sqldb.Querier) ([]journal.Branch, error) {
+	registeredSequence, err := readLastRegisteredSequence(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	current, err := readHead(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(e.listUncoveredChanges(current.getBranch()), func(other journal.Branch) bool {
+		return current.Lineage.Term == 0 && current.listSchema1Discards(registeredSequence).ContainsBatch(other.Lineage.LastChange)
+	}), nil
 }

@@ -131,8 +131,8 @@ func (c *consistencyCheck) checkBranches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current, err := readHead(ctx, c.database)
-	if others := ends.listUncoveredChanges(current.getBranch()); err == nil && len(others) > 0 {
+	others, err := ends.readForeignChanges(ctx, c.database)
+	if len(others) > 0 {
 		c.addProblem("the journal has changes of another database: %s: run `coralreel-s3 rebuild --replace`",
 			journal.FormatBranches(others))
 	}

@@ -79,7 +79,11 @@ func (s *storage) requireAllBatches(ctx context.Context, current head) error {
 		return err
 	}
 	ends, err := s.readBranchEnds(ctx, inventory.videos, RebuildOptions{})
-	if err == nil && len(ends.listUncoveredChanges(current.getBranch())) > 0 {
+	if err != nil {
+		return err
+	}
+	others, err := ends.readForeignChanges(ctx, database)
+	if len(others) > 0 {
 		return fmt.Errorf("%w with --replace", ErrStaleDatabase)
 	}
 	return err

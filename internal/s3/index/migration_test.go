@@ -98,6 +98,10 @@ func testSchema1DiscardedSegments(t testing.TB, s *schema1Index) {
 	discarded, err := s.uploadJournalVideo(t.Context(), header, encodeValue(&changeSet{}))
 	requireSuccess(t, err)
 	requireSuccess(t, registerJournalVideos(t.Context(), s.database, discarded))
+	requireSuccess(t, s.migrateSchema(t.Context()))
+	commandOptions := s.options
+	commandOptions.IsGateway = false
+	requireEqual(t, "problems before the takeover", s.fixture.openProcess(commandOptions).runCheck(CheckOptions{}).Problems, []string{})
 	f := s.requireAppliedRows(t)
 	f.submitRequest(buildDelete("source"), nil)
 	requireEqual(t, "problems", f.runCheck(CheckOptions{}).Problems, []string{})

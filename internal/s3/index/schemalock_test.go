@@ -41,7 +41,7 @@ func TestOnlyOneOfTwoCommandsCreatesTheTables(t *testing.T) {
 	server := indextest.StartPostgreSQL(t)
 	for _, isRebuild := range []bool{false, true} {
 		f := newEmptyCluster(t)
-		createTables, expectedErr := (*storage).initializeDatabase, error(ErrInitialized)
+		createTables, expectedErr := (*storage).initializeDatabase, ErrInitialized
 		if isRebuild {
 			requireSuccess(t, Initialize(t.Context(), buildOptions(createSQLitePath(t), f.videos)))
 			createTables = func(s *storage, ctx context.Context) error { //nolint:revive // It has the type of a method expression.

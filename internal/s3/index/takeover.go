@@ -72,15 +72,26 @@ func adoptSchema1State(ctx context.Context, q sqldb.Querier, state headState) (h
 		return headState{}, err
 	}
 	state.CollectionPausedUntilMillis = current.getPauseEnd().UnixMilli()
-	discarded := journal.Position{Term: state.IndexID}
-	if _, err := sqldb.QueryRow(ctx, q, "SELECT coalesce(max(sequence), 0) FROM s3_journal", nil, &discarded.Sequence); err != nil {
+	registeredSequence, err := readLastRegisteredSequence(ctx, q)
+	if err != nil {
 		return headState{}, err
 	}
-	if discarded.Sequence > state.getLastSequence() {
-		state.Lineage = state.Lineage.Supersede(discarded)
-	}
+	state.Lineage = state.Lineage.Supersede(state.listSchema1Discards(registeredSequence)...)
 	_, err = q.Execute(ctx, "DELETE FROM s3_journal WHERE sequence > ?", state.getLastSequence())
 	return state, err
+}
+
+func readLastRegisteredSequence(ctx context.Context, q sqldb.Querier) (sequence int64, err error) {
+	_, err = sqldb.QueryRow(ctx, q, "SELECT coalesce(max(sequence), 0) FROM s3_journal", nil, &sequence)
+	return sequence, err
+}
+
+// listSchema1Discards returns the batches that schema 1 has discarded, if it has registered any beyond its last one.
+func (s headState) listSchema1Discards(registeredSequence int64) journal.Positions {
+	if registeredSequence <= s.getLastSequence() {
+		return nil
+	}
+	return journal.Positions{{Term: s.IndexID, Sequence: registeredSequence}}
 }
 
 // commitReplacement deletes the markers that nextState has replaced, and then confirms those that it names.
