@@ -335,14 +335,18 @@ func (exporter exporter) moveToDeleted(id videoid.ID) error {
 		return err
 	}
 	path := getVideoPath(exporter.Directory, id)
-	err := os.Rename(path, filepath.Join(exporter.Directory, deletedDirectoryName, id.String()))
-	if err == nil {
-		err = fsutil.SyncDirectory(filepath.Dir(path))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// An operator may remove this directory for a takedown at any time.
+	deletedDirectory := filepath.Join(exporter.Directory, deletedDirectoryName)
+	if err := os.MkdirAll(deletedDirectory, directoryMode); err != nil {
 		return err
 	}
-	return client.ErrDeleted
+	if err := os.Rename(path, filepath.Join(deletedDirectory, id.String())); err != nil {
+		if _, statErr := os.Lstat(path); errors.Is(statErr, fs.ErrNotExist) {
+			return client.ErrDeleted
+		}
+		return err
+	}
+	return cmp.Or(fsutil.SyncDirectory(filepath.Dir(path)), client.ErrDeleted)
 }
 
 func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path string) error {

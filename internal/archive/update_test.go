@@ -2,7 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -191,4 +194,28 @@ func TestFailedTombstoneNeitherStopsImportNorRestoresItsVideo(t *testing.T) {
 	h.createFile(getTombstonePath(h.directory, ids[0]), nil)
 	destination := refusingCluster{newEmptyCluster(), map[videoid.ID]error{ids[0]: client.ErrUnavailable}}
 	h.checkImport(destination, Summary{Copied: 9, Deleted: 1, Failed: 1}, "unavailable")
+}
+
+// listingHookCluster calls hook before it lists the deleted videos.
+type listingHookCluster struct {
+	*mockCluster
+	hook func()
+}
+
+func (cluster listingHookCluster) ListDeletedPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error] {
+	cluster.hook()
+	return cluster.mockCluster.ListDeletedPart(ctx, part)
+}
+
+func TestDeletedVideoLeavesAnExportWhoseDeletedDirectoryIsRemoved(t *testing.T) {
+	h, source, ids := createExport(t)
+	_ = source.ImportTombstone(t.Context(), ids[0])
+	h.checkExport(listingHookCluster{source, func() {
+		if err := os.RemoveAll(filepath.Join(h.directory, deletedDirectoryName)); err != nil {
+			t.Error(err)
+		}
+	}}, Summary{Present: 9, Deleted: 1, Tombstones: 1}, "")
+	if _, err := os.Stat(getVideoPath(h.directory, ids[0])); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error=%v, expected no file of the deleted video", err)
+	}
 }
