@@ -11,6 +11,23 @@ import (
 var errEarlierSchema = errors.New("the database has the schema of an earlier release: stop its gateways, and start one " +
 	"of this release, which migrates it, or run `coralreel-s3 rebuild --replace`")
 
+var errSchema1Discards = errors.New("only this database records what `rebuild --until` of an earlier release has discarded: " +
+	"start a gateway, which migrates it, or pass --until again")
+
+// requireNoSchema1Discards keeps a rebuild from replaying the batches that a database of schema 1 has discarded.
+// It accepts a damaged database, for which a rebuild is the only remedy.
+func (s *storage) requireNoSchema1Discards(ctx context.Context) error {
+	var encodedState []byte
+	var state headState
+	_, stateErr := sqldb.QueryRow(ctx, s.database, "SELECT state FROM s3_head", nil, &encodedState)
+	registeredSequence, sequenceErr := readLastRegisteredSequence(ctx, s.database)
+	isReadable := errors.Join(stateErr, sequenceErr, decodeValue(encodedState, &state)) == nil
+	if isReadable && len(state.listSchema1Discards(registeredSequence)) > 0 {
+		return errSchema1Discards
+	}
+	return nil
+}
+
 // migrateSchema converts the tables of release 0.5.0 in one transaction, so an interruption changes nothing. That
 // stops the gateways of that release, so a command, which a timer may start, never does it.
 func (s *storage) migrateSchema(ctx context.Context) error {

@@ -98,6 +98,8 @@ func testSchema1DiscardedSegments(t testing.TB, s *schema1Index) {
 	discarded, err := s.uploadJournalVideo(t.Context(), header, encodeValue(&changeSet{}))
 	requireSuccess(t, err)
 	requireSuccess(t, registerJournalVideos(t.Context(), s.database, discarded))
+	_, err = Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
+	requireError(t, err, errSchema1Discards)
 	requireSuccess(t, s.migrateSchema(t.Context()))
 	commandOptions := s.options
 	commandOptions.IsGateway = false

@@ -52,6 +52,11 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 			return RebuildReport{}, err
 		}
 	}
+	if errors.Is(previousErr, errEarlierSchema) && !options.hasLimit() && options.KeptBranch == "" {
+		if err := s.requireNoSchema1Discards(ctx); err != nil {
+			return RebuildReport{}, err
+		}
+	}
 	plan, err := s.planRebuild(ctx, options)
 	if err != nil {
 		return RebuildReport{}, err
