@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +22,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -40,32 +43,61 @@ func reloadMaster(t *testing.T, master *exec.Cmd, signal syscall.Signal) {
 	})
 }
 
-// reloadableHAProxy has a master process, and the variables and the commands of deploy/haproxy/reload.conf.
+// haproxyUnit stands for the systemd unit of Debian's package, or for a copy of it under another name.
+type haproxyUnit struct {
+	name, runDirectory string
+	hasReloadConf      bool
+}
+
+func (site proxySite) newHAProxyUnit(hasReloadConf bool) haproxyUnit {
+	return haproxyUnit{"haproxy", filepath.Dir(site.allocateSocketPath()), hasReloadConf}
+}
+
+func (unit haproxyUnit) listVariables(t *testing.T) []string {
+	variables := []string{"PIDFILE=" + unit.runDirectory + "/haproxy.pid", "INVOCATION_ID=" + rand.Text()}
+	if !unit.hasReloadConf {
+		return variables
+	}
+	reloadConf, err := os.ReadFile(testcluster.GetSourcePath("deploy/haproxy/reload.conf"))
+	testcluster.Require(t, err)
+	for line := range strings.SplitSeq(string(reloadConf), "\n") {
+		if variable, isVariable := strings.CutPrefix(line, "Environment="); isVariable {
+			variables = append(variables, strings.NewReplacer("=/run", "="+unit.runDirectory, "%N", unit.name).Replace(variable))
+		}
+	}
+	return variables
+}
+
+// reloadableHAProxy has a master process, and the commands of deploy/haproxy/reload.conf.
 type reloadableHAProxy struct {
 	t                                        *testing.T
 	master                                   *exec.Cmd
 	configurationPath, socketPath, statePath string
 }
 
+// startReloadableHAProxy has the variables of a unit with reload.conf.
 func (site proxySite) startReloadableHAProxy(configurationPath, address string) reloadableHAProxy {
-	socketPath := site.allocateSocketPath()
-	runDirectory := filepath.Dir(socketPath)
-	statePath := filepath.Join(runDirectory, "haproxy-server-state")
-	testcluster.Require(site.t, os.WriteFile(statePath, []byte("1\n"), 0o600))
-	master := exec.Command("haproxy", "-W", "-db", "-f", configurationPath, "-S", socketPath)
-	master.Env = os.Environ()
-	unit, err := os.ReadFile(testcluster.GetSourcePath("deploy/haproxy/reload.conf"))
-	testcluster.Require(site.t, err)
-	for line := range strings.SplitSeq(string(unit), "\n") {
-		if variable, isVariable := strings.CutPrefix(line, "Environment="); isVariable {
-			master.Env = append(master.Env, strings.Replace(variable, "=/run", "="+runDirectory, 1))
+	return site.startHAProxyMaster(configurationPath, address, site.newHAProxyUnit(true).listVariables(site.t))
+}
+
+func (site proxySite) startHAProxyMaster(configurationPath, address string, variables []string) reloadableHAProxy {
+	haproxy := reloadableHAProxy{t: site.t, configurationPath: configurationPath, socketPath: site.allocateSocketPath()}
+	for _, variable := range variables {
+		if path, isState := strings.CutPrefix(variable, "CORALREEL_SERVER_STATE="); isState {
+			haproxy.statePath = path
+			testcluster.Require(site.t, os.WriteFile(path, []byte("1\n"), 0o600))
 		}
 	}
-	site.startProxy(master, address)
-	return reloadableHAProxy{site.t, master, configurationPath, socketPath, statePath}
+	haproxy.master = exec.Command("haproxy", "-W", "-db", "-f", configurationPath, "-S", haproxy.socketPath)
+	haproxy.master.Env = append(os.Environ(), variables...)
+	site.startProxy(haproxy.master, address)
+	return haproxy
 }
 
 func (haproxy reloadableHAProxy) saveState() {
+	if haproxy.statePath == "" {
+		return
+	}
 	// The master answers nothing, and ignores the signal, until it has finished its previous start.
 	testcluster.WaitUntil(haproxy.t, "save-state.sh saves a server", func() error {
 		save := exec.Command(testcluster.GetSourcePath("deploy/haproxy/save-state.sh"), haproxy.configurationPath, haproxy.socketPath)
@@ -167,60 +199,128 @@ func TestHAProxyKeepsAFailedServerDownInAReload(t *testing.T) {
 	}
 }
 
-// waitForReloadCounts returns once the master reports reloadCount reloads, of which failureCount have failed since the last success.
-func (haproxy reloadableHAProxy) waitForReloadCounts(reloadCount, failureCount int) {
+// checkReloadCounts expects the master to report reloadCount reloads, of which failureCount have failed since the last success.
+func (haproxy reloadableHAProxy) checkReloadCounts(reloadCount, failureCount int) error {
 	expected := fmt.Sprintf(" %d [failed: %d]", reloadCount, failureCount)
-	testcluster.WaitUntil(haproxy.t, "the master reports"+expected, func() error {
-		query := exec.Command("socat", "-t", "5", "-", "UNIX-CONNECT:"+haproxy.socketPath)
-		query.Stdin = strings.NewReader("show proc; quit\n")
-		if output, err := query.CombinedOutput(); !strings.Contains(string(output), expected) {
-			return errors.Join(err, fmt.Errorf("output=%q", output))
-		}
-		return nil
-	})
+	query := exec.Command("socat", "-t", "5", "-", "UNIX-CONNECT:"+haproxy.socketPath)
+	query.Stdin = strings.NewReader("show proc; quit\n")
+	if output, err := query.CombinedOutput(); !strings.Contains(string(output), expected) {
+		return errors.Join(err, fmt.Errorf("output=%q expected=%q", output, expected))
+	}
+	return nil
 }
 
-// The new process pauses the listeners of the running one while it retries the bind.
+func (haproxy reloadableHAProxy) waitForReloadCounts(reloadCount, failureCount int) {
+	testcluster.WaitUntil(haproxy.t, "the master reports its reloads", func() error { return haproxy.checkReloadCounts(reloadCount, failureCount) })
+}
+
+// startFailingReload adds a listener whose port is in use. The new process pauses the listeners of the running one while it retries the bind.
+func (haproxy reloadableHAProxy) startFailingReload(address string) (originalConfiguration []byte) {
+	t := haproxy.t
+	conflictingListener, err := net.Listen("tcp", address)
+	testcluster.Require(t, err)
+	t.Cleanup(func() { _ = conflictingListener.Close() })
+	originalConfiguration, err = os.ReadFile(haproxy.configurationPath)
+	testcluster.Require(t, err)
+	configuration := fmt.Sprintf("%s\nfrontend statistics\n    bind %s\n    stats enable\n", originalConfiguration, address)
+	testcluster.Require(t, os.WriteFile(haproxy.configurationPath, []byte(configuration), 0o600))
+	haproxy.waitForReloadCounts(0, 0) // The master ignores the signal until it has started.
+	haproxy.saveState()
+	testcluster.Require(t, haproxy.master.Process.Signal(syscall.SIGUSR2))
+	return originalConfiguration
+}
+
+// relayedSite has mock servers that count the health checks from the relay of the HAProxy at address.
+type relayedSite struct {
+	proxySite
+	address           string
+	relayedCheckCount atomic.Int64
+}
+
+func newRelayedSite(t *testing.T) *relayedSite {
+	site := &relayedSite{}
+	site.proxySite = newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodOptions || request.Method == http.MethodHead {
+			site.relayedCheckCount.Add(1)
+		}
+	})
+	site.address = site.allocateAddress()
+	return site
+}
+
+func (site *relayedSite) checkRead() error {
+	if status, err := sendWithTimeout(site.t, http.MethodGet, "http://"+site.address+mockVideoPath, 0, 10*time.Second); status != http.StatusOK {
+		return errors.Join(err, fmt.Errorf("status=%d", status))
+	}
+	return nil
+}
+
+func (site *relayedSite) waitUntilServing() {
+	waitUntilAtLeast(site.t, &site.relayedCheckCount, site.relayedCheckCount.Load()+20)
+	testcluster.WaitUntil(site.t, "a read succeeds", site.checkRead)
+}
+
 func TestHAProxyServesAfterAReloadThatCannotBind(t *testing.T) {
+	t.Parallel()
+	for name, writeConfiguration := range configurationWriters {
+		for _, hasReloadConf := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/hasReloadConf=%t", name, hasReloadConf), func(t *testing.T) {
+				t.Parallel()
+				site := newRelayedSite(t)
+				haproxy := site.startHAProxyMaster(writeConfiguration(site.proxySite, site.address), site.address, site.newHAProxyUnit(hasReloadConf).listVariables(t))
+				site.waitUntilServing()
+
+				originalConfiguration := haproxy.startFailingReload(site.allocateAddress())
+				haproxy.waitForReloadCounts(1, 1)
+				site.waitUntilServing()
+
+				testcluster.Require(t, os.WriteFile(haproxy.configurationPath, originalConfiguration, 0o600))
+				haproxy.reload()
+				haproxy.waitForReloadCounts(2, 0)
+				site.waitUntilServing()
+			})
+		}
+	}
+}
+
+// See journal/bugs/proxies/failed-reload-stopped-haproxy.md.
+func TestHAProxyWithoutSystemdServesAfterAReloadThatCannotBind(t *testing.T) {
 	t.Parallel()
 	for name, writeConfiguration := range configurationWriters {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var relayedCheckCount atomic.Int64
-			site := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
-				if request.Method == http.MethodOptions || request.Method == http.MethodHead {
-					relayedCheckCount.Add(1)
-				}
-			})
-			address := site.allocateAddress()
-			haproxy := site.startReloadableHAProxy(writeConfiguration(site, address), address)
-			waitUntilServing := func() {
-				waitUntilAtLeast(t, &relayedCheckCount, relayedCheckCount.Load()+20)
-				testcluster.WaitUntil(t, "a read succeeds", func() error {
-					if status, err := sendWithTimeout(t, http.MethodGet, "http://"+address+mockVideoPath, 0, 10*time.Second); status != http.StatusOK {
-						return errors.Join(err, fmt.Errorf("status=%d", status))
-					}
+			site := newRelayedSite(t)
+			haproxy := site.startHAProxyMaster(writeConfiguration(site.proxySite, site.address), site.address, nil)
+			site.waitUntilServing()
+			workerID, err := strconv.Atoi(listWorkers(haproxy.master)[0])
+			testcluster.Require(t, err)
+			workerProcess, err := os.FindProcess(workerID)
+			testcluster.Require(t, err)
+			// A further SIGTTOU of the reload can suspend the worker as it exits, and the master then waits for it forever.
+			defer func() { _, _ = workerProcess.Kill(), haproxy.master.Process.Kill() }() // Either may have exited.
+			haproxy.startFailingReload(site.allocateAddress())
+			testcluster.WaitUntil(t, "the reload has failed, or the worker has exited", func() error {
+				if len(listWorkers(haproxy.master)) == 0 {
 					return nil
-				})
-			}
-			waitUntilServing()
-
-			conflictingListener, err := net.Listen("tcp", site.allocateAddress())
-			testcluster.Require(t, err)
-			defer conflictingListener.Close()
-			configuration, err := os.ReadFile(haproxy.configurationPath)
-			testcluster.Require(t, err)
-			conflictingConfiguration := fmt.Sprintf("%s\nfrontend statistics\n    bind %s\n    stats enable\n", configuration, conflictingListener.Addr())
-			testcluster.Require(t, os.WriteFile(haproxy.configurationPath, []byte(conflictingConfiguration), 0o600))
-			haproxy.saveState()
-			testcluster.Require(t, haproxy.master.Process.Signal(syscall.SIGUSR2))
-			haproxy.waitForReloadCounts(1, 1)
-			waitUntilServing()
-
-			testcluster.Require(t, os.WriteFile(haproxy.configurationPath, configuration, 0o600))
-			haproxy.reload()
-			haproxy.waitForReloadCounts(2, 0)
-			waitUntilServing()
+				}
+				return haproxy.checkReloadCounts(1, 1)
+			})
+			knownbug.ExpectFailure(t, site.checkRead())
 		})
+	}
+}
+
+// The second instance would replace a shared socket, and get the checks of the first. Its unit is a copy, with the same PIDFILE.
+func TestHAProxiesOfOneMachineShareNoFile(t *testing.T) {
+	t.Parallel()
+	nodes, gateways := newRelayedSite(t), newRelayedSite(t)
+	unit := nodes.newHAProxyUnit(true)
+	first := nodes.startHAProxyMaster(configurationWriters["nodes"](nodes.proxySite, nodes.address), nodes.address, unit.listVariables(t))
+	unit.name = "haproxy-s3"
+	second := gateways.startHAProxyMaster(configurationWriters["gateways"](gateways.proxySite, gateways.address), gateways.address, unit.listVariables(t))
+	gateways.waitUntilServing()
+	nodes.waitUntilServing()
+	if first.statePath == second.statePath {
+		t.Errorf("both instances have statePath=%s", first.statePath)
 	}
 }
