@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
 // If each check that times out began another handshake, those of a large region would delay each other forever.
@@ -15,7 +17,7 @@ func TestHAProxyLimitsTheHandshakesOfHealthChecks(t *testing.T) {
 	t.Parallel()
 	const connectTimeout = 5 * time.Second
 	var handshakeCount atomic.Int64
-	site := newTLSMockSite(t, func(nodeName string) {
+	site := newProxySite(t, testcluster.New(t, testcluster.Options{})).withTLSMockNodes(func(nodeName string) {
 		if nodeName == routedNodeName {
 			handshakeCount.Add(1)
 			<-t.Context().Done()

@@ -45,24 +45,20 @@ func TestHAProxyRepeatsNoSlowReadInADistantRegion(t *testing.T) {
 
 func checkSlowReadsAreSentOnce(t *testing.T, serveCheck func(nodeName string, writer http.ResponseWriter)) {
 	const readCount = 50
-	var receivedCount, checkCount atomic.Int64
-	proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == mockVideoPath {
-			receivedCount.Add(1)
-			wait.Sleep(request.Context(), 1500*time.Millisecond)
-		} else {
-			serveCheck(nodeName, writer)
-			checkCount.Add(1)
-		}
-	}).withMockRoutes().startPlainHAProxy()
-	waitUntilAtLeast(t, &checkCount, 30)
-	// On a busy machine a node may answer a check late, which rightly moves a read.
-	testcluster.WaitUntil(t, "each read of one round reaches one node", func() error {
-		receivedCount.Store(0)
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		var receivedCount atomic.Int64
+		proxy := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == mockVideoPath {
+				receivedCount.Add(1)
+				wait.Sleep(request.Context(), 1500*time.Millisecond)
+			} else {
+				serveCheck(nodeName, writer)
+			}
+		}).withMockRoutes().startObservedProxy(proxySite.startPlainHAProxy)
 		var reads errgroup.Group
 		for range readCount {
 			reads.Go(func() error {
-				_, err := fetchBody(proxyURL + mockVideoPath)
+				_, err := fetchBody(proxy.url + mockVideoPath)
 				return err
 			})
 			time.Sleep(20 * time.Millisecond)
@@ -124,21 +120,6 @@ func (nodes *hangingNodes) blockIfHung(nodeName string) {
 	}
 }
 
-// waitUntilEnded hangs a node with request, until that gets its status within timeout. On a busy machine the response
-// may be late, and a check that the node answers just after the arrival makes it a request in progress, which may wait.
-func (nodes *hangingNodes) waitUntilEnded(proxyURL string, request hungRequest, minCheckCount int64, timeout time.Duration) {
-	testcluster.WaitUntil(nodes.t, "the request ends", func() error {
-		nodes.hungNodeName.Store(nil)
-		nodes.checkCount.Store(0)
-		waitUntilAtLeast(nodes.t, &nodes.checkCount, minCheckCount)
-		status, err := sendWithTimeout(nodes.t, request.method, proxyURL+request.path, request.bodyBytes, timeout)
-		if err == nil && status != request.expectedStatus {
-			return fmt.Errorf("status=%d expectedStatus=%d", status, request.expectedStatus)
-		}
-		return err
-	})
-}
-
 func (nodes *hangingNodes) serveRequest(nodeName string, writer http.ResponseWriter, request *http.Request) {
 	nodes.checkCount.Add(1)
 	if request.URL.Path == nodes.path {
@@ -171,14 +152,26 @@ type hungRequest struct {
 	expectedStatus int
 }
 
+func checkRequest(t *testing.T, proxyURL string, request hungRequest, timeout time.Duration) error {
+	status, err := sendWithTimeout(t, request.method, proxyURL+request.path, request.bodyBytes, timeout)
+	if err == nil && status != request.expectedStatus {
+		return fmt.Errorf("status=%d expectedStatus=%d", status, request.expectedStatus)
+	}
+	return err
+}
+
 // checkHungRequests expects each response within 5 s, also in an isolated region.
 func checkHungRequests(t *testing.T, requests map[string]hungRequest) {
 	for name, request := range requests {
 		for _, regionsStatus := range []int{http.StatusOK, http.StatusServiceUnavailable} {
 			t.Run(fmt.Sprint(name, "/", regionsStatus), func(t *testing.T) {
 				t.Parallel()
-				nodes := &hangingNodes{t: t, path: request.path, regionsStatus: regionsStatus}
-				nodes.waitUntilEnded(newMockSite(t, nodes.serveRequest).withMockRoutes().startPlainHAProxy(), request, 30, 5*time.Second)
+				runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+					nodes := &hangingNodes{t: t, path: request.path, regionsStatus: regionsStatus}
+					proxyURL := site.withMockNodes(nodes.serveRequest).withMockRoutes().startPlainHAProxy()
+					waitUntilAtLeast(t, &nodes.checkCount, 30)
+					return checkRequest(t, proxyURL, request, 5*time.Second)
+				})
 			})
 		}
 	}
@@ -218,28 +211,32 @@ func TestHAProxyEndsAnUploadOnAHungNode(t *testing.T) {
 // One client connection sends them all, so HAProxy could reuse a connection to each node. No health check removes the hung one.
 func TestHAProxySendsNoUploadToAHungTLSNode(t *testing.T) {
 	t.Parallel()
-	nodes := &hangingNodes{t: t, regionsStatus: http.StatusOK}
-	proxyURL := "http://" + newTLSMockSite(t, nodes.blockIfHung, nodes.serveRequest).withSlowTimers().
-		startHAProxy(slices.Concat(noCheckTimeouts, []string{" ssl crt", " #", "verify required", "verify none #"})...)
-	sendUploads := func() {
-		for index := range 20 {
-			findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		nodes := &hangingNodes{t: t, regionsStatus: http.StatusOK}
+		proxyURL := "http://" + site.withTLSMockNodes(nodes.blockIfHung, nodes.serveRequest).
+			startHAProxy(slices.Concat(noCheckTimeouts, []string{" ssl crt", " #", "verify required", "verify none #"})...)
+		const keyCount = 20
+		for index := range 2*keyCount + 1 {
+			nodeName, err := fetchNodeName(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index%keyCount))
+			if err != nil {
+				return err
+			}
+			if index == keyCount {
+				nodes.hungNodeName.Store(&nodeName)
+			}
 		}
-	}
-	sendUploads()
-	nodes.hungNodeName.Store(new(findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", "key0")))
-	sendUploads()
+		return nil
+	})
 }
 
 // A stall moves a read, but it must not end an upload, whose client could not know the result.
 func TestHAProxyKeepsAnUploadThroughAStallOfItsNode(t *testing.T) {
 	t.Parallel()
 	for _, regionsStatus := range []int{http.StatusOK, http.StatusServiceUnavailable} {
-		nodes := &hangingNodes{t: t, path: "/v1/videos", regionsStatus: regionsStatus}
-		proxyURL := newMockSite(t, nodes.serveRequest).startPlainHAProxy()
-		testcluster.WaitUntil(t, "an upload outlasts a stall of 1 s", func() error {
-			nodes.hungNodeName.Store(nil)
-			waitUntilAtLeast(t, &nodes.checkCount, nodes.checkCount.Load()+30)
+		runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+			nodes := &hangingNodes{t: t, path: "/v1/videos", regionsStatus: regionsStatus}
+			proxyURL := site.withMockNodes(nodes.serveRequest).startPlainHAProxy()
+			waitUntilAtLeast(t, &nodes.checkCount, 30)
 			resumption := time.AfterFunc(time.Second, func() { nodes.hungNodeName.Store(new("none")) })
 			defer resumption.Stop()
 			return checkSlowUpload(t, proxyURL)
@@ -278,9 +275,5 @@ func startStoppingServer(t *testing.T, drainPeriod time.Duration) *httptest.Serv
 }
 
 func checkSlowUpload(t *testing.T, proxyURL string) error {
-	status, err := sendWithTimeout(t, http.MethodPost, proxyURL+"/v1/videos", 5, time.Minute)
-	if err == nil && status != http.StatusOK {
-		return fmt.Errorf("status=%d, expected 200", status)
-	}
-	return err
+	return checkRequest(t, proxyURL, hungRequest{http.MethodPost, "/v1/videos", 5, http.StatusOK}, time.Minute)
 }

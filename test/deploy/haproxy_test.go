@@ -23,11 +23,6 @@ func (site proxySite) writeHAProxyConfiguration(replacements ...string) (path st
 		"abns@${.FILE}", "abns@"+site.allocateAddress(), "maxconn 104000", "maxconn 450",
 		"maxconn 100000", "maxconn 400", "no strict-limits", "zero-warning",
 		"user haproxy\n    group haproxy", "nbthread 2")...)
-	if site.hasSlowTimers {
-		configuration, err := os.ReadFile(path)
-		testcluster.Require(site.t, err)
-		testcluster.Require(site.t, os.WriteFile(path, scaleTimers(configuration), 0o600))
-	}
 	if site.writeRoutes != nil {
 		site.writeRoutes(path)
 	}

@@ -7,17 +7,15 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// To HAProxy, a stall of the machine is a hung node. So that no test needs a second attempt, each one
-// turns off the timers that it does not test with these replacements, and slows the others with withSlowTimers.
+// To HAProxy, a stall of the machine is a hung node. So a test either turns off the timers with these replacements,
+// or keeps the shipped ones and uses runWithStallMonitor.
 var (
 	// A server then fails a health check only by its answer.
 	noCheckTimeouts = []string{"timeout check 1500ms", "timeout check 1h", "timeout server 1s", "timeout server 1h", "timeout connect 5s", "timeout connect 1h"}
@@ -30,26 +28,6 @@ var (
 
 	singleThread = []string{"user haproxy\n    group haproxy", "nbthread 1"}
 )
-
-// timerScale is the factor of withSlowTimers.
-const timerScale = 5
-
-// withSlowTimers returns a site whose HAProxy has the shipped ratios between its durations, each multiplied by timerScale.
-func (site proxySite) withSlowTimers() proxySite {
-	site.hasSlowTimers = true
-	return site
-}
-
-// scaleTimers multiplies the durations in seconds and milliseconds, and the lower bounds of the ages in the rules.
-func scaleTimers(configuration []byte) []byte {
-	number := regexp.MustCompile(` \d+`)
-	return regexp.MustCompile(` \d+(m?s\b|:10{9})`).ReplaceAllFunc(configuration, func(duration []byte) []byte {
-		return number.ReplaceAllFunc(duration, func(digits []byte) []byte {
-			value, _ := strconv.Atoi(string(digits[1:])) // The pattern admits only digits.
-			return fmt.Append(nil, " ", value*timerScale)
-		})
-	})
-}
 
 // observedProxy shows the results of its HAProxy's health checks, so that a test sends no request to learn them.
 type observedProxy struct {

@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,29 +13,31 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
-	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
 // Discarded handshakes delay a proxy's event loop, so that further ones time out, and the lateness outlasts its cause.
 func TestNginxKeepsALateHandshake(t *testing.T) {
 	t.Parallel()
-	var connections connectionCounter
-	var handshakeCount atomic.Int64
-	site := newTLSMockSite(t, func(string) {
-		handshakeCount.Add(1)
-		time.Sleep(timerScale * 200 * time.Millisecond)
-	}, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		connections.recordRequest(nodeName, request)
-		_, _ = io.WriteString(writer, nodeName)
-	})
-	url := site.withSlowTimers().startNginxForTLSMocks()
-	for index := range 5 {
-		findAnsweringNode(t, http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", url, index), "")
-	}
-	// The handshakes of health checks may be in progress. A discarded one stays in the difference for good.
-	testcluster.WaitUntil(t, "each handshake has carried a request", func() error {
-		if usedCount := connections.count.Load(); usedCount != handshakeCount.Load() {
-			return fmt.Errorf("usedCount=%d handshakeCount=%d", usedCount, handshakeCount.Load())
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		var connections connectionCounter
+		var handshakeCount atomic.Int64
+		url := site.withTLSMockNodes(func(string) {
+			handshakeCount.Add(1)
+			time.Sleep(200 * time.Millisecond)
+		}, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			connections.recordRequest(nodeName, request)
+			_, _ = io.WriteString(writer, nodeName)
+		}).startNginxForTLSMocks()
+		for index := range 5 {
+			if _, err := fetchNodeName(t, http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", url, index), ""); err != nil {
+				return err
+			}
+		}
+		// The handshakes of health checks may be in progress. A discarded one stays in the difference for good.
+		for deadline := time.Now().Add(10 * time.Second); connections.count.Load() != handshakeCount.Load(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("only usedCount=%d of handshakeCount=%d connections carried a request", connections.count.Load(), handshakeCount.Load())
+			}
 		}
 		return nil
 	})
@@ -43,30 +46,33 @@ func TestNginxKeepsALateHandshake(t *testing.T) {
 // The region's nodes answer every read at once, and no health check, as an overloaded node may.
 func TestNginxAddsNoWorkToAnOverload(t *testing.T) {
 	t.Parallel()
-	var checkCount, receivedCount atomic.Int64
-	var isOverloaded atomic.Bool
-	proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == mockVideoPath {
-			receivedCount.Add(1)
-		} else if strings.HasPrefix(nodeName, "east") && isOverloaded.Load() {
-			checkCount.Add(1)
-			wait.Sleep(request.Context(), time.Minute)
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		var checkCount, receivedCount atomic.Int64
+		var isOverloaded atomic.Bool
+		proxyURL := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == mockVideoPath {
+				receivedCount.Add(1)
+			} else if strings.HasPrefix(nodeName, "east") && isOverloaded.Load() {
+				checkCount.Add(1)
+				wait.Sleep(request.Context(), time.Minute)
+			}
+			_, _ = io.WriteString(writer, nodeName)
+		}).startObservedProxy(proxySite.startPlainNginx).url
+		var readCount int64
+		startTime := time.Now()
+		isOverloaded.Store(true)
+		for ; time.Since(startTime) < 4*time.Second; readCount++ { // Health checks would remove a hung node within 3 s.
+			if nodeName, err := fetchNodeName(t, http.MethodGet, proxyURL+mockVideoPath, ""); !strings.HasPrefix(nodeName, "east") {
+				return errors.Join(err, fmt.Errorf("a read reached nodeName=%s", nodeName))
+			}
+			time.Sleep(5 * time.Millisecond) // nginx closes a connection after 1,000 requests.
 		}
-		_, _ = io.WriteString(writer, nodeName)
-	}).withSlowTimers().startObservedProxy(proxySite.startPlainNginx, noMoves...).url
-	isOverloaded.Store(true)
-	var readCount int64
-	startTime := time.Now()
-	for ; time.Since(startTime) < timerScale*4*time.Second; readCount++ { // Health checks would remove a hung node within 3 s.
-		if nodeName := findAnsweringNode(t, http.MethodGet, proxyURL+mockVideoPath, ""); !strings.HasPrefix(nodeName, "east") {
-			t.Fatalf("a read reached nodeName=%s", nodeName)
+		// Each of the two checks of three nodes lasts 1 s, whatever the number of reads.
+		actualCheckCount := checkCount.Load()
+		maxCheckCount := 6 * int64(time.Since(startTime)/time.Second+1)
+		if receivedCount.Load() != readCount || actualCheckCount > maxCheckCount {
+			return fmt.Errorf("readCount=%d receivedCount=%d checkCount=%d maxCheckCount=%d", readCount, receivedCount.Load(), actualCheckCount, maxCheckCount)
 		}
-		time.Sleep(timerScale * 5 * time.Millisecond) // nginx closes a connection after 1,000 requests.
-	}
-	// Each of the two checks of three nodes lasts 1 s, whatever the number of reads.
-	actualCheckCount := checkCount.Load()
-	maxCheckCount := 6 * int64(time.Since(startTime)/(timerScale*time.Second)+1)
-	if receivedCount.Load() != readCount || actualCheckCount > maxCheckCount {
-		t.Errorf("readCount=%d receivedCount=%d checkCount=%d maxCheckCount=%d", readCount, receivedCount.Load(), actualCheckCount, maxCheckCount)
-	}
+		return nil
+	})
 }

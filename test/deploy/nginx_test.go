@@ -30,6 +30,9 @@ http {
 
 // newNginxCommand returns an nginx that listens at address, in front of the HAProxy at socketPath.
 func (site proxySite) newNginxCommand(address, socketPath string, replacements ...string) *exec.Cmd {
+	if site.stallMonitor != nil {
+		replacements = append(replacements, "\nserver {\n", "\nserver {\n    listen unix:"+site.addControlSocket()+";\n")
+	}
 	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf",
 		append(replacements, "listen 443", "listen "+address, haproxySocketPath, socketPath)...)
 	manual, err := os.ReadFile(testcluster.GetSourcePath("docs/cdn.md"))

@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,11 +17,19 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
 // findAnsweringNode sends a request to mock nodes that answer with their name and the request's body.
 func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
+	nodeName, err := fetchNodeName(t, method, url, attemptKey)
+	testcluster.Require(t, err)
+	return nodeName
+}
+
+// fetchNodeName is findAnsweringNode for an attempt of runWithStallMonitor.
+func fetchNodeName(t *testing.T, method, url, attemptKey string) (string, error) {
 	body := map[string]string{http.MethodPost: "video"}[method]
 	request, err := http.NewRequest(method, url, strings.NewReader(body))
 	testcluster.Require(t, err)
@@ -28,15 +37,17 @@ func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
 		request.Header.Set(httputil.UploadAttemptField, attemptKey)
 	}
 	response, err := (&http.Client{Timeout: 30 * time.Second}).Do(request)
-	testcluster.Require(t, err)
+	if err != nil {
+		return "", err
+	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	nodeName, hasBody := strings.CutSuffix(string(content), body)
 	if err != nil || !hasBody || response.StatusCode != http.StatusOK || response.Close {
-		t.Fatalf("method=%s url=%s: status=%d closesConnection=%t content=%q err=%v",
-			method, url, response.StatusCode, response.Close, content, err)
+		return "", errors.Join(err, fmt.Errorf("method=%s url=%s: status=%d closesConnection=%t content=%q",
+			method, url, response.StatusCode, response.Close, content))
 	}
-	return nodeName
+	return nodeName, nil
 }
 
 // newNamingSite returns a site for findAnsweringNode. The nodes whose names have failedPrefix fail the checks below failedPath.
@@ -120,13 +131,19 @@ func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
 	}
 }
 
-// checkNewReads reads 30 videos at once from mock nodes that answer with no bytes.
 func checkNewReads(t *testing.T, proxyURL string) {
+	testcluster.Require(t, sendNewReads(proxyURL, 0))
+}
+
+// sendNewReads reads 30 videos at once from mock nodes that answer with no bytes. Each burstIndex has other videos.
+func sendNewReads(proxyURL string, burstIndex int) error {
 	var reads errgroup.Group
 	for index := range 30 {
-		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, 0)}) })
+		reads.Go(func() error {
+			return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, burstIndex)})
+		})
 	}
-	testcluster.Require(t, reads.Wait())
+	return reads.Wait()
 }
 
 func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
@@ -183,37 +200,63 @@ func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
 	}
 }
 
+// See journal/bugs/proxies/upload-before-first-check.md. The checks of east end only after the upload, or after 20 s.
+func TestNginxSendsNoUploadToAFailedNodeBeforeItsFirstCheck(t *testing.T) {
+	t.Parallel()
+	for name, failedPath := range map[string]string{"down": "/healthz", "isolated": "/healthz/regions"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			heldChecks, releaseChecks := context.WithCancel(t.Context())
+			defer releaseChecks()
+			proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+				body, _ := io.ReadAll(request.Body)
+				if strings.HasPrefix(nodeName, "east") && strings.HasPrefix(request.URL.Path, failedPath) {
+					<-heldChecks.Done()
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				_, _ = io.WriteString(writer, nodeName+string(body))
+			}).startPlainNginx(noTimers...)
+			defer time.AfterFunc(20*time.Second, releaseChecks).Stop()
+			var violation error
+			if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", ""); nodeName != "central-0" {
+				violation = fmt.Errorf("an upload reached nodeName=%s, which has passed no health check", nodeName)
+			}
+			knownbug.ExpectFailure(t, violation)
+		})
+	}
+}
+
 // A repetition multiplies an overload, and delays a slow read. An overloaded node may answer no health check.
 func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 	t.Parallel()
-	var readCount, checkCount atomic.Int64
-	var isOverloaded atomic.Bool
-	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, mockVideoPath) {
-			readCount.Add(1)
-			wait.Sleep(request.Context(), 1500*time.Millisecond)
-		} else if strings.HasPrefix(request.URL.Path, "/healthz") && isOverloaded.Load() {
-			checkCount.Add(1)
-			<-request.Context().Done()
-		}
-	}).startPlainHAProxy()
-	// On a busy machine a node may answer nothing for 150 ms, which rightly moves the read.
-	waitUntilSentOnce := func(path string) {
-		testcluster.WaitUntil(t, path+" reaches one node", func() error {
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		var readCount, checkCount atomic.Int64
+		var isOverloaded atomic.Bool
+		proxyURL := site.withMockNodes(func(_ string, _ http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, mockVideoPath) {
+				readCount.Add(1)
+				wait.Sleep(request.Context(), 1500*time.Millisecond)
+			} else if strings.HasPrefix(request.URL.Path, "/healthz") && isOverloaded.Load() {
+				checkCount.Add(1)
+				<-request.Context().Done()
+			}
+		}).startPlainHAProxy()
+		checkSentOnce := func(path string) error {
 			readCount.Store(0)
 			if _, err := fetchBody(proxyURL + path); err != nil || readCount.Load() != 1 {
-				return errors.Join(err, fmt.Errorf("readCount=%d", readCount.Load()))
+				return errors.Join(err, fmt.Errorf("path=%s isOverloaded=%t readCount=%d", path, isOverloaded.Load(), readCount.Load()))
 			}
 			return nil
-		})
-	}
-	waitUntilSentOnce(mockVideoPath)
-	waitUntilSentOnce(mockVideoPath + "/verification")
+		}
+		if err := errors.Join(checkSentOnce(mockVideoPath), checkSentOnce(mockVideoPath+"/verification")); err != nil {
+			return err
+		}
 
-	go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/v1/videos/other") })
-	isOverloaded.Store(true)
-	waitUntilAtLeast(t, &checkCount, 20)
-	waitUntilSentOnce(mockVideoPath)
+		go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/v1/videos/other") })
+		isOverloaded.Store(true)
+		waitUntilAtLeast(t, &checkCount, 20)
+		return checkSentOnce(mockVideoPath)
+	})
 }
 
 func TestHAProxyServesAReadAtItsConnectionLimit(t *testing.T) {
@@ -227,27 +270,11 @@ func TestHAProxyServesAReadAtItsConnectionLimit(t *testing.T) {
 
 func TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion(t *testing.T) {
 	t.Parallel()
-	var checkCount atomic.Int64
-	var hungNodeName atomic.Pointer[string]
-	proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		checkCount.Add(1)
-		if request.URL.Path == mockVideoPath {
-			hungNodeName.CompareAndSwap(nil, &nodeName)
-		}
-		if hungName := hungNodeName.Load(); hungName != nil && *hungName == nodeName {
-			<-t.Context().Done()
-		} else if request.URL.Path == "/healthz/regions" {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-	}).startPlainHAProxy()
-	waitUntilAtLeast(t, &checkCount, 30)
-	testcluster.WaitUntil(t, "a read moves within 2 s", func() error {
-		response, err := (&http.Client{Timeout: 2 * time.Second}).Get(proxyURL + mockVideoPath)
-		hungNodeName.Store(nil)
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		nodes := &hangingNodes{t: t, path: mockVideoPath, regionsStatus: http.StatusServiceUnavailable}
+		proxyURL := site.withMockNodes(nodes.serveRequest).startPlainHAProxy()
+		waitUntilAtLeast(t, &nodes.checkCount, 30)
+		return checkRequest(t, proxyURL, hungRequest{http.MethodGet, mockVideoPath, 0, http.StatusOK}, 2*time.Second)
 	})
 }
 

@@ -3,6 +3,8 @@
 package deploy
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -50,16 +55,11 @@ func (nodes *pausedNodes) serveRequest(nodeName string, writer http.ResponseWrit
 	}
 }
 
-// pause hangs the nodes whose names have prefix. It returns once each of nodeNames holds both kinds of health check.
-// No earlier answer can then arrive after a read, which would make that a request in progress.
-func (nodes *pausedNodes) pause(prefix string, nodeNames ...string) {
+// pause hangs the nodes whose names have prefix.
+func (nodes *pausedNodes) pause(prefix string) {
 	nodes.mutex.Lock()
+	defer nodes.mutex.Unlock()
 	nodes.pausedPrefix, nodes.resumed, nodes.heldCounts = prefix, make(chan struct{}), map[string]int{}
-	nodes.mutex.Unlock()
-	for _, nodeName := range nodeNames {
-		nodes.waitUntilHeld(nodeName+"/healthz", 1)
-		nodes.waitUntilHeld(nodeName+"/healthz/regions", 1)
-	}
 }
 
 func (nodes *pausedNodes) resume() {
@@ -75,78 +75,213 @@ func (nodes *pausedNodes) getHeldCount(key string) int {
 	return nodes.heldCounts[key]
 }
 
-func (nodes *pausedNodes) waitUntilHeld(key string, expectedCount int) {
-	testcluster.WaitUntil(nodes.t, "a paused node holds "+key, func() error {
-		if count := nodes.getHeldCount(key); count < expectedCount {
-			return fmt.Errorf("count=%d expectedCount=%d", count, expectedCount)
-		}
-		return nil
-	})
-}
-
-func (nodes *pausedNodes) expectHeldRead() {
+func (nodes *pausedNodes) checkHeldRead() error {
 	if nodes.getHeldCount("reads") == 0 {
-		nodes.t.Error("no read has reached a paused node")
+		return errors.New("no read has reached a paused node")
 	}
+	return nil
 }
 
 // The read's moves must last until the health checks have removed the region.
 func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 	t.Parallel()
-	nodes := &pausedNodes{t: t}
-	// With equal intervals, the read follows the hang within 300 ms of HAProxy's slow timers.
-	proxy := newMockSite(t, nodes.serveRequest).withSlowTimers().startObservedProxy(proxySite.startPlainHAProxy, "inter 1s", "inter 300ms")
-	nodes.pause("east", "east-0", "east-1", "east-2")
-	for range 2 {
-		_, err := fetchBody(proxy.url + mockVideoPath)
-		testcluster.Require(t, err)
-	}
-	nodes.expectHeldRead()
-}
-
-// No health check removes the node, so only their moves can end the reads.
-func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
-	t.Parallel()
-	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
-		nodes := &pausedNodes{t: t, failedPrefix: "east"}
-		proxy := newMockSite(t, nodes.serveRequest).withMockRoutes().withSlowTimers().startObservedProxy(startProxy, noCheckTimeouts...)
-		nodes.pause("central-0", "central-0")
-		checkNewReads(t, proxy.url)
-		nodes.expectHeldRead()
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		var isHung atomic.Bool
+		var checkCount atomic.Int64
+		proxyURL := site.withMockNodes(func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+			if checkCount.Add(1); strings.HasPrefix(nodeName, "east") && (isHung.Load() || request.URL.Path == mockVideoPath) {
+				isHung.Store(true)
+				<-t.Context().Done()
+			}
+		}).startPlainHAProxy()
+		waitUntilAtLeast(t, &checkCount, 30)
+		if err := checkRequest(t, proxyURL, hungRequest{http.MethodGet, mockVideoPath, 0, http.StatusOK}, 10*time.Second); err != nil {
+			return err
+		}
+		if !isHung.Load() {
+			return errors.New("the read has not reached its region")
+		}
+		return checkVideo(proxyURL, testcluster.Video{ID: "A"})
 	})
 }
 
-// The node must get no read while it stays hung, and hold none if it hangs again just after its readmission.
+// checkReadsBesideAHungNode hangs central-0, and reads at once.
+func (nodes *pausedNodes) checkReadsBesideAHungNode(proxy observedProxy) error {
+	nodes.pause("central-0")
+	return errors.Join(sendNewReads(proxy.url, 0), nodes.checkHeldRead())
+}
+
+// Without timeouts of the checks, only their moves can end the reads.
+func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
+	t.Parallel()
+	for name, replacements := range map[string][]string{"shipped": nil, "noCheckTimeouts": noCheckTimeouts} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
+				runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+					nodes := &pausedNodes{t: t, failedPrefix: "east"}
+					return nodes.checkReadsBesideAHungNode(site.withMockNodes(nodes.serveRequest).withMockRoutes().startObservedProxy(startProxy, replacements...))
+				})
+			})
+		})
+	}
+}
+
+// The node's last response arrives while one of its health checks is unanswered, and a read without a route follows.
+func TestHAProxyMovesARequestOffANodeThatHangsDuringACheck(t *testing.T) {
+	t.Parallel()
+	for name, path := range map[string]string{"read": mockVideoPath, "verification": mockVideoPath + "/verification"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+				nodes := &pausedNodes{t: t}
+				var isArmed atomic.Bool
+				lastResponse := make(chan struct{})
+				proxy := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+					if nodeName == "east-0" && request.URL.Path == "/healthz" && isArmed.CompareAndSwap(true, false) {
+						nodes.pause(nodeName)
+						for nodes.getHeldCount(nodeName+"/healthz/regions") == 0 && wait.Sleep(t.Context(), time.Millisecond) {
+						}
+						close(lastResponse)
+						return
+					}
+					nodes.serveRequest(nodeName, writer, request)
+				}).startObservedProxy(proxySite.startPlainHAProxy)
+				isArmed.Store(true)
+				if err := waitForSignal(lastResponse); err != nil {
+					return err
+				}
+				var requests errgroup.Group
+				for range 9 {
+					requests.Go(func() error {
+						return checkRequest(t, proxy.url, hungRequest{http.MethodGet, path, 0, http.StatusOK}, 5*time.Second)
+					})
+				}
+				return errors.Join(requests.Wait(), nodes.checkHeldRead())
+			})
+		})
+	}
+}
+
+func waitForSignal(signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-time.After(30 * time.Second):
+		return errors.New("the expected request has not reached its node in 30 s")
+	}
+}
+
+const (
+	burstCount   = 5
+	burstLatency = 100 * time.Millisecond
+)
+
+// The node is hung from the proxy's start on, and must get no read after its removal.
 func TestNginxAnswersBurstsBesideAHungNode(t *testing.T) {
 	t.Parallel()
-	nodes := &pausedNodes{t: t}
-	proxy := newMockSite(t, nodes.serveRequest).withSlowTimers().startObservedProxy(proxySite.startPlainNginx, "inter 1s", "inter 300ms")
-	nodes.pause(routedNodeName)
-	proxy.waitForStatus(routedNodeName, "DOWN")
-	// Two passed checks would readmit the node.
-	const checkKey = routedNodeName + "/healthz/regions"
-	lastCheckCount := nodes.getHeldCount(checkKey) + 3
-	testcluster.WaitUntil(t, "the bursts span three health checks", func() error {
-		checkNewReads(t, proxy.url)
-		if readCount := nodes.getHeldCount("reads"); readCount > 0 {
-			t.Fatalf("readCount=%d reached a node that has passed no health check", readCount)
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		nodes := &pausedNodes{t: t}
+		nodes.pause(routedNodeName)
+		proxyURL := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			nodes.serveRequest(nodeName, writer, request)
+			time.Sleep(burstLatency)
+		}).startPlainNginx()
+		var bursts errgroup.Group
+		for index := range burstCount {
+			bursts.Go(func() error {
+				time.Sleep(time.Duration(index) * time.Second)
+				return sendNewReads(proxyURL, index)
+			})
 		}
-		if checkCount := nodes.getHeldCount(checkKey); checkCount < lastCheckCount {
-			return fmt.Errorf("checkCount=%d", checkCount)
+		if err := errors.Join(bursts.Wait(), nodes.checkHeldRead()); err != nil {
+			return err
+		}
+		// Two passed checks would readmit the node.
+		const checkKey = routedNodeName + "/healthz/regions"
+		readCount, lastCheckCount := nodes.getHeldCount("reads"), nodes.getHeldCount(checkKey)+3
+		for deadline := time.Now().Add(time.Minute); nodes.getHeldCount(checkKey) < lastCheckCount; {
+			if err := sendNewReads(proxyURL, burstCount); err != nil || nodes.getHeldCount("reads") > readCount || time.Now().After(deadline) {
+				return errors.Join(err, fmt.Errorf("heldReadCount=%d expected=%d checkCount=%d", nodes.getHeldCount("reads"), readCount, nodes.getHeldCount(checkKey)))
+			}
 		}
 		return nil
 	})
+}
 
-	nodes.resume()
-	proxy.waitForStatus(routedNodeName, "UP")
-	nodes.pause(routedNodeName, routedNodeName)
-	checkNewReads(t, proxy.url)
-	nodes.expectHeldRead()
+// The bursts follow each other without a gap, so HAProxy readmits the node during one. It hangs again at its first read.
+func TestNginxAnswersBurstsThatSpanAReadmission(t *testing.T) {
+	t.Parallel()
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		nodes := &pausedNodes{t: t}
+		nodes.pause(routedNodeName)
+		var isArmed atomic.Bool
+		proxy := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			if nodeName == routedNodeName && strings.HasPrefix(request.URL.Path, "/v1/") && isArmed.CompareAndSwap(true, false) {
+				nodes.pause(nodeName)
+			}
+			time.Sleep(burstLatency)
+			nodes.serveRequest(nodeName, writer, request)
+		}).startObservedProxy(proxySite.startPlainNginx)
+		burstIndex, deadline := 0, time.Now().Add(time.Minute)
+		for range burstCount {
+			proxy.waitForStatus(routedNodeName, "DOWN")
+			isArmed.Store(true)
+			nodes.resume()
+			for ; isArmed.Load(); burstIndex++ {
+				if err := sendNewReads(proxy.url, burstIndex); err != nil || time.Now().After(deadline) {
+					return errors.Join(err, fmt.Errorf("burstIndex=%d isReadmitted=%t", burstIndex, !isArmed.Load()))
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// TestHAProxyHotReadsStayFastWithAHungNode judges the first read.
+func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
+	t.Parallel()
+	const skipDelay, stallLimit = 20 * time.Millisecond, 15 * time.Millisecond // A health check that takes skipDelay diverts a read.
+	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
+		runWithStallMonitor(t, stallLimit, func(t *testing.T, site proxySite) error {
+			nodes := &pausedNodes{t: t}
+			firstRead, signalFirstRead := context.WithCancel(t.Context())
+			defer signalFirstRead()
+			// Every slower way to notice the hung node takes an hour.
+			proxy := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+				if request.URL.RawQuery == "first" {
+					signalFirstRead()
+				}
+				nodes.serveRequest(nodeName, writer, request)
+				_, _ = fmt.Fprint(writer, nodeName)
+			}).withMockRoutes().startObservedProxy(startProxy, slices.Concat(noCheckTimeouts, noMoves)...)
+			checkReads := func(readCount int, expectedName string) error {
+				for index := range readCount {
+					startTime := time.Now()
+					nodeName, err := fetchBody(proxy.url + mockVideoPath)
+					if duration := time.Since(startTime); string(nodeName) != expectedName || duration > hotReadLimit {
+						return errors.Join(err, fmt.Errorf("index=%d nodeName=%s expectedName=%s duration=%s", index, nodeName, expectedName, duration))
+					}
+				}
+				return nil
+			}
+			if err := checkReads(5, routedNodeName); err != nil {
+				return err
+			}
+			nodes.pause(routedNodeName)
+			time.Sleep(skipDelay) // The node's last response arrives.
+			go func() { _, _ = fetchBody(proxy.url + mockVideoPath + "?first") }()
+			if err := waitForSignal(firstRead.Done()); err != nil {
+				return err
+			}
+			time.Sleep(skipDelay + stallLimit)
+			return checkReads(10, "east-2")
+		})
+	})
 }
 
 // Only the first read can show that the node is hung, because no health check runs and no read moves.
-// TestHAProxyHotReadsStayFastWithAHungNode judges that one.
-func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
+func TestProxiesAvoidAHungNodeWithoutAHealthCheck(t *testing.T) {
 	t.Parallel()
 	runForEachProxy(t, func(t *testing.T, startProxy func(proxySite, ...string) string) {
 		var readCount atomic.Int64 // of the routed node

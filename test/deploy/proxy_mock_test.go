@@ -38,18 +38,20 @@ func (handler mockHandler) bindNode(nodeName string) http.HandlerFunc {
 
 // newMockSite returns a site whose nodes answer with serveRequest.
 func newMockSite(t *testing.T, serveRequest mockHandler) proxySite {
-	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+	return newProxySite(t, testcluster.New(t, testcluster.Options{})).withMockNodes(serveRequest)
+}
+
+func (site proxySite) withMockNodes(serveRequest mockHandler) proxySite {
 	for name := range site.nodeAddresses {
 		node := httptest.NewServer(serveRequest.bindNode(name))
-		t.Cleanup(node.Close)
+		site.t.Cleanup(node.Close)
 		site.nodeAddresses[name] = node.Listener.Addr().String()
 	}
 	return site
 }
 
-// newTLSMockSite is newMockSite with TLS. Each handshake calls startHandshake first.
-func newTLSMockSite(t *testing.T, startHandshake func(nodeName string), serveRequest mockHandler) proxySite {
-	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+// withTLSMockNodes is withMockNodes with TLS. Each handshake calls startHandshake first.
+func (site proxySite) withTLSMockNodes(startHandshake func(nodeName string), serveRequest mockHandler) proxySite {
 	for name := range site.nodeAddresses {
 		node := httptest.NewUnstartedServer(serveRequest.bindNode(name))
 		node.Config.ErrorLog = log.New(io.Discard, "", 0)
@@ -58,13 +60,13 @@ func newTLSMockSite(t *testing.T, startHandshake func(nodeName string), serveReq
 			return nil, nil
 		}}
 		node.StartTLS()
-		t.Cleanup(node.Close)
+		site.t.Cleanup(node.Close)
 		site.nodeAddresses[name] = node.Listener.Addr().String()
 	}
 	return site
 }
 
-// startNginxForTLSMocks returns the URL of an nginx whose HAProxy accepts the certificates of newTLSMockSite.
+// startNginxForTLSMocks returns the URL of an nginx whose HAProxy accepts the certificates of withTLSMockNodes.
 func (site proxySite) startNginxForTLSMocks(haproxyReplacements ...string) (url string) {
 	socketPath := site.startHAProxyBehindNginx(slices.Concat(haproxyReplacements, []string{"verify required", "verify none #"})...)
 	return "http://" + site.startNginx(socketPath, " ssl http2", "", " ssl_certificate", " #")

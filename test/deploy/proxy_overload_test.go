@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,19 +31,22 @@ func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 	var receivedCount atomic.Int64
 	var connections connectionCounter
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == mockVideoPath {
-			writer.Header().Set("Refusal-Cause", "cores")
-			writer.Header().Set("Cache-Control", "no-store")
+		if request.URL.Path != mockVideoPath {
+			return
+		}
+		if receivedCount.Add(1); strings.HasPrefix(nodeName, "east") {
+			if cause := request.URL.RawQuery; cause != "" {
+				writer.Header().Set("Refusal-Cause", cause)
+			}
 			writer.Header().Set("Retry-After", "2")
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			_, _ = writer.Write([]byte("{}"))
-			receivedCount.Add(1)
 			connections.recordRequest(nodeName, request)
 		}
 	}).withMockRoutes()
 	proxyURL := site.startPlainNginx(noTimers...)
 	for range readCount {
-		response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
+		response, _ := fetchTarget(t, proxyURL, mockVideoPath+"?cores", http.Header{})
 		header := response.Header
 		if response.StatusCode != http.StatusServiceUnavailable || header.Get("Refusal-Cause") != "cores" ||
 			header.Get("Retry-After") != "2" || header.Get("Cache-Control") != "no-store" {
@@ -51,6 +55,10 @@ func TestNginxRepeatsNoReadThatLacksCores(t *testing.T) {
 	}
 	if count := connections.count.Load(); count > readCount/2 || receivedCount.Load() != readCount {
 		t.Errorf("connectionCount=%d receivedCount=%d readCount=%d", count, receivedCount.Load(), readCount)
+	}
+	response, _ := fetchTarget(t, proxyURL, mockVideoPath, http.Header{})
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("status=%d after a 503 without a cause, expected the other region's 200", response.StatusCode)
 	}
 }
 

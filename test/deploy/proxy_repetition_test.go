@@ -76,13 +76,12 @@ func TestNginxRepeatsARefusedReadInAnotherRegion(t *testing.T) {
 // Only their moves can end the reads that reach the hung node.
 func TestNginxMovesARepeatedReadOffAHungNode(t *testing.T) {
 	t.Parallel()
-	nodes := &pausedNodes{t: t}
-	proxy := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
-		if nodes.serveRequest(nodeName, writer, request); strings.HasPrefix(nodeName, "east") && strings.HasPrefix(request.URL.Path, "/v1/") {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-	}).withMockRoutes().withSlowTimers().startObservedProxy(proxySite.startPlainNginx, noCheckTimeouts...)
-	nodes.pause("central-0", "central-0")
-	checkNewReads(t, proxy.url)
-	nodes.expectHeldRead()
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		nodes := &pausedNodes{t: t}
+		return nodes.checkReadsBesideAHungNode(site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			if nodes.serveRequest(nodeName, writer, request); strings.HasPrefix(nodeName, "east") && strings.HasPrefix(request.URL.Path, "/v1/") {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}).withMockRoutes().startObservedProxy(proxySite.startPlainNginx, noCheckTimeouts...))
+	})
 }

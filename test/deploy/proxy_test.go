@@ -29,8 +29,8 @@ type proxySite struct {
 	allocateAddress func() string
 	// writeRoutes runs `coralreel routes` on HAProxy's configuration. If it is nil, that has the shipped servers.
 	writeRoutes func(path string)
-	// hasSlowTimers is set by withSlowTimers.
-	hasSlowTimers bool
+	// stallMonitor is set by runWithStallMonitor.
+	stallMonitor *stallMonitor
 }
 
 func newProxySite(t *testing.T, cluster *testcluster.Cluster) proxySite {
@@ -56,6 +56,9 @@ func (site proxySite) adaptConfiguration(sourcePath string, replacements ...stri
 		replacements = append(replacements, name+".example.com:7000", address)
 	}
 	adapted := strings.NewReplacer(replacements...).Replace(string(source))
+	if strings.HasPrefix(sourcePath, "deploy/haproxy/") {
+		adapted += site.formatControlSockets()
+	}
 	if strings.Contains(adapted, "example.com") {
 		t.Fatalf("%s names a host that is not a node of the test", sourcePath)
 	}

@@ -109,21 +109,24 @@ func startPlainS3HAProxy(site proxySite, firstGateway, secondGateway string, rep
 	return "http://" + site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
 }
 
-func startHangingGateways(t *testing.T) (nodes *hangingNodes, proxyURL string) {
-	nodes = &hangingNodes{t: t, path: "/videos/clip"}
-	site := newMockSite(t, nodes.serveRequest)
+func startHangingGateways(site proxySite) (nodes *hangingNodes, proxyURL string) {
+	nodes = &hangingNodes{t: site.t, path: "/videos/clip"}
+	site = site.withMockNodes(nodes.serveRequest)
 	return nodes, startPlainS3HAProxy(site, site.nodeAddresses["east-0"], site.nodeAddresses["east-1"])
 }
 
 func TestS3HAProxyMovesAReadOffAHungGateway(t *testing.T) {
 	t.Parallel()
-	nodes, proxyURL := startHangingGateways(t)
-	nodes.waitUntilEnded(proxyURL, hungRequest{http.MethodGet, nodes.path, 0, http.StatusOK}, 8, 6*time.Second)
+	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
+		nodes, proxyURL := startHangingGateways(site)
+		waitUntilAtLeast(t, &nodes.checkCount, 8)
+		return checkRequest(t, proxyURL, hungRequest{http.MethodGet, nodes.path, 0, http.StatusOK}, 6*time.Second)
+	})
 }
 
 func TestS3HAProxyEndsAWriteOnAHungGateway(t *testing.T) {
 	t.Parallel()
-	nodes, proxyURL := startHangingGateways(t)
+	nodes, proxyURL := startHangingGateways(newProxySite(t, testcluster.New(t, testcluster.Options{})))
 	nodes.checkWriteEnds(proxyURL, http.MethodPut, 8, 6*time.Second)
 }
 
