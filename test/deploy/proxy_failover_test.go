@@ -229,6 +229,7 @@ func TestNginxSendsNoUploadToAFailedNodeBeforeItsFirstCheck(t *testing.T) {
 // A repetition multiplies an overload, and delays a slow read. An overloaded node may answer no health check.
 func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 	t.Parallel()
+	const otherPath = "/v1/videos/other"
 	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
 		var readCount, checkCount atomic.Int64
 		var isOverloaded atomic.Bool
@@ -239,6 +240,9 @@ func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 			} else if strings.HasPrefix(request.URL.Path, "/healthz") && isOverloaded.Load() {
 				checkCount.Add(1)
 				<-request.Context().Done()
+			} else if request.URL.Path == otherPath {
+				// These reads overlap, so that leastconn sends some to the slow read's node. One that answers nothing is hung.
+				wait.Sleep(request.Context(), 100*time.Millisecond)
 			}
 		}).startPlainHAProxy()
 		checkSentOnce := func(path string) error {
@@ -252,7 +256,7 @@ func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 			return err
 		}
 
-		go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/v1/videos/other") })
+		go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { go fetchBody(proxyURL + otherPath) }) //nolint:errcheck // They are only load.
 		isOverloaded.Store(true)
 		waitUntilAtLeast(t, &checkCount, 20)
 		return checkSentOnce(mockVideoPath)
