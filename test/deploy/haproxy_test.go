@@ -49,7 +49,10 @@ func listSocketReplacements(socketPath string) []string {
 }
 
 func (site proxySite) startHAProxyBehindNginx(replacements ...string) (socketPath string) {
-	socketPath = site.allocateSocketPath()
+	return site.startHAProxyAtSocket(site.allocateSocketPath(), replacements...)
+}
+
+func (site proxySite) startHAProxyAtSocket(socketPath string, replacements ...string) string {
 	path := site.writeHAProxyConfiguration(append(replacements, listSocketReplacements(socketPath)...)...)
 	return site.startProxy(exec.Command("haproxy", "-db", "-f", path), socketPath)
 }

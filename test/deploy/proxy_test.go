@@ -86,10 +86,12 @@ func (site proxySite) startPlainHAProxy(replacements ...string) (url string) {
 	return "http://" + site.startHAProxy(slices.Concat(replacements, []string{" ssl crt", " #", "default-server ssl", "#"})...)
 }
 
-// startPlainNginx applies haproxyReplacements to the HAProxy behind nginx.
+// startPlainNginx applies haproxyReplacements to the HAProxy behind nginx. That starts last, so a test's first request follows its start at once.
 func (site proxySite) startPlainNginx(haproxyReplacements ...string) (url string) {
-	socketPath := site.startHAProxyBehindNginx(slices.Concat(haproxyReplacements, []string{"default-server ssl", "#"})...)
-	return "http://" + site.startNginx(socketPath, " ssl http2", "", " ssl_certificate", " #")
+	socketPath := site.allocateSocketPath()
+	address := site.startNginx(socketPath, " ssl http2", "", " ssl_certificate", " #")
+	site.startHAProxyAtSocket(socketPath, slices.Concat(haproxyReplacements, []string{"default-server ssl", "#"})...)
+	return "http://" + address
 }
 
 // startProxy runs command until the test ends, and returns address, which is HOST:PORT or the path of a socket, once it listens.
