@@ -32,3 +32,20 @@ Each mutation of `haproxy.cfg` failed its test:
 **An unexplained EOF.** `TestHAProxySendsNoUploadToAHungTLSNode` once got one under extreme load. If all 12 handshakes of an upload exceed 700 ms, HAProxy gives up after 8.4 s.
 On a connection that has carried an earlier request, it then closes without its `503` (`TX_NOT_FIRST` in `http_return_srv_error`), so that the client retries. No node has received the upload.
 With handshakes of 800 ms, an upload on a reused connection got EOF after 8.4 s, and the next one got `503`.
+
+**Later.** A second review judged the multiplied timers looser than the tests of 0.5.0, and found further tests that retried. No test multiplies a timer now.
+`runWithStallMonitor` sends a control request to each thread of the proxies every 5 ms, and discards a failed attempt only if two answers were 25 ms apart, or 15 ms in the test of hot reads.
+On a machine that stalls during every attempt, that is still a repetition, and the log lists each one.
+
+| Mutation | Tests that failed |
+| --- | --- |
+| Two moves instead of eight | `TestHAProxyMovesNewReadsOffAHungRegion` |
+| No read moves | Both tests of bursts, `TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion`, `TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion` |
+| A route is skipped after 60 ms | `TestProxiesAvoidAHungNodeWithinTheHotReadLimit` |
+| 150 ms of silence move a read | `TestHAProxyRepeatsNoOverlappingSlowReads` |
+| A check's lateness ignores the round trip | `TestHAProxyRepeatsNoSlowReadInADistantRegion` |
+| A read's response does not count as the last one | `TestHAProxyKeepsASlowReadOnANodeThatAnswers` |
+| An unanswered check fails although the node answers reads | `TestNginxAddsNoWorkToAnOverload` |
+
+That work found [a read that stayed on a hung node](haproxy-forgot-an-unanswered-check.md), and [uploads before the first check](upload-before-first-check.md).
+HAProxy now also adds `Cache-Control: no-store` to an overloaded node's refusal, as the nginx of 0.5.0 did. The nodes send it themselves.

@@ -1,0 +1,19 @@
+# HAProxy held reads on a node that hung during a health check
+
+**Found by** a review of the rules, while their tests got the shipped timers back.
+
+**Symptom.** With its own region down, 250 ms to the others, and three of six real nodes paused 30 times, 10 of 180 reads got no response within 5 s. Such a read waits until the node resumes, for up to 10 minutes.
+
+**Cause.** Each response ends its node's silence, also if a later health check is unanswered. If that was the node's last response, nothing began a new silence until the check had timed out after 1 s.
+A read is judged once, after 500 ms, so it stayed. A verification stayed for the same reason. A read with a route begins the silence itself, so this needs another region, a missing route, or a read that has moved.
+
+**Fix.** HAProxy also stores the time of each node's last response. A read moves if that is 450 ms old, and 150 ms older than the node's round trip. A verification moves if it is 2.5 s old. The same run then had no such read.
+
+**Cost.** One more write to the table for each response. A read without a route now moves off a node that answers nothing for 450 ms, as one with a route did already.
+
+**Limit.** A read that is sent more than 50 ms before the node's last response arrives can still wait, like one on which the node has begun to work.
+
+**Test.** `TestHAProxyMovesARequestOffANodeThatHangsDuringACheck`.
+
+`TestHAProxyKeepsASlowReadOnANodeThatAnswers` relied on the bug. Its other reads never overlapped, so `leastconn` sent none to the slow read's node, which therefore answered nothing.
+It passed 20 of 25 attempts, and repeated the others. Its other reads now take 100 ms, so every node answers some.
