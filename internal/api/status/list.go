@@ -197,13 +197,13 @@ func mergeLists(left, right []wire.ListedVideo) []wire.ListedVideo {
 	return append(append(merged, left...), right...)
 }
 
-// explainMissingSlots names the silent holders of missing, because the others may be waiting for them.
+// explainMissingSlots names the silent holders of missing, because the others may be waiting for them. Nobody waits for a removed one.
 func explainMissingSlots(view peer.View, group uint32, missing clustermap.SlotSet, hasAnswered func(clustermap.NodeIndex) bool) error {
 	err := fmt.Errorf("list group=%d: %d of %d replica candidates are unreachable or catching up",
 		group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
 	var silentNames []string
 	for _, node := range view.GetHolders(group, missing) {
-		if !hasAnswered(node) {
+		if !hasAnswered(node) && view.Nodes[node].State != clustermap.StateRemoved {
 			silentNames = append(silentNames, view.Nodes[node].Name)
 		}
 	}

@@ -24,7 +24,7 @@ An independent test ran `cluster add` and then `cluster grow`, both before the n
 
 **Fix.** The change that creates the groups marks each of their holders that sends no heartbeat and has only slots that are still moving to it. Such a node may have acknowledged records of those slots,
 so a registration now proves less: it covers the node's unmoved slots, and its other groups count as having lost records. The node may also start with the map of the addition, which has no mark.
-So all empty disks draw an ID, and their heartbeats carry it until they have confirmed their map. A plain addition and a rebuilt region still need no controller.
+So all empty disks draw an ID, and their heartbeats carry it until they have confirmed their map. A rebuilt region still needs no controller. A plain addition [has since got the mark too](../membership/unstarted-node-takes-candidate-slots.md).
 
 **Cost.** A node that gets groups this way needs the controllers once, like one of `cluster add --grow`. After its registration, a node compares the videos of a moving slot even if the previous holder is complete.
 
@@ -32,3 +32,16 @@ So all empty disks draw an ID, and their heartbeats carry it until they have con
 
 **Still open.** A node that gets its groups before an upgrade is finalized gets no registration, because release 0.5.0 cannot decode the mark. A recovery of the controllers clears the mark too.
 `TestNodesThatGetGroupsBeforeFinalizationAreRegistered` is the expected failure.
+
+**Tried: refusing that growth.** The planner refused a change that gives new groups to unstarted nodes below format version 3. On processes, 9 nodes of release 0.5.0 were upgraded without finalization,
+and 12 were added, of which one never started:
+
+| Build and procedure | Result |
+| --- | --- |
+| Without the refusal: `add --grow`, and a format permit | 49 of 120 uploads and the listing failed |
+| Without the refusal: `add --grow`, and `--initialize`, as in the runbook | All succeeded |
+| Without the refusal: `add`, a format permit, and `grow` once the missing node was down | All succeeded |
+| With the refusal: the runbook | `cluster add --grow` failed |
+
+The controllers cannot know how the nodes will be formatted. So the refusal ends a safe procedure of release 0.5.0's manual, and a cluster that is filling up would have to give up its rollback to grow. It was not kept.
+A mark in a field that release 0.5.0 can decode would prove nothing, because an added node may still run that release, and acknowledge records without a registration.
