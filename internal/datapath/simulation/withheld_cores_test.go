@@ -43,7 +43,7 @@ func (measurement readMeasurement) String() string {
 
 // measureReadsWithSlowNode loads each node of one region to half a core. On one of them, a request takes slowdownFactor times as long.
 // That CPU time occupies one event loop. A loop without sockets measures no queue time, so each request reports its own to the gate.
-func measureReadsWithSlowNode(t *testing.T, slowdownFactor time.Duration) (measurement readMeasurement) {
+func measureReadsWithSlowNode(t *testing.T, slowdownFactor int) (measurement readMeasurement) {
 	const requestCPUTime, requestInterval, requestsPerNode, requestsPerColdRead = 500 * time.Microsecond, time.Millisecond, 2000, 100
 	settings := getScenarioSettings()
 	settings.cacheBytes = 1 << 20
@@ -62,7 +62,7 @@ func measureReadsWithSlowNode(t *testing.T, slowdownFactor time.Duration) (measu
 		readOnce := func(gateway *node, subject *video) {
 			startedAt, cpuTime, dataPath := time.Now(), requestCPUTime, cluster.getProcess(gateway).dataPath
 			if gateway == slow {
-				cpuTime *= slowdownFactor
+				cpuTime *= time.Duration(slowdownFactor)
 			}
 			hasRun := make(chan struct{})
 			loops[gateway].Post(eventloop.TaskFunc(func(*eventloop.Loop) {
