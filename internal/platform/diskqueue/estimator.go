@@ -2,6 +2,7 @@ package diskqueue
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -30,20 +31,18 @@ type estimator struct {
 	serviceTime time.Duration // the device's busy time per read
 	// busyReadCount counts the reads since the last that found the device idle.
 	busyReadCount int
-	// initialReadCount counts the first sampleCount reads, and initialBusyTime sums their service times without any limit.
-	initialReadCount int
-	initialBusyTime  time.Duration
-	// maxInitialServiceTime is the largest term of initialBusyTime.
-	maxInitialServiceTime time.Duration
+	// initialReadCount counts the first sampleCount reads, and initialServiceTimes has their service times, sorted and without any limit.
+	initialReadCount    int
+	initialServiceTimes [sampleCount]time.Duration
 }
 
 // addRead takes a read that was in the device for latency, and ended serviceTime after the device's previous progress.
 func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDeviceIdle bool) {
 	maxLength := math.MaxInt
 	if estimator.initialReadCount < sampleCount {
+		estimator.initialServiceTimes[estimator.initialReadCount] = serviceTime
 		estimator.initialReadCount++
-		estimator.initialBusyTime += serviceTime
-		estimator.maxInitialServiceTime = max(estimator.maxInitialServiceTime, serviceTime)
+		slices.Sort(estimator.initialServiceTimes[:estimator.initialReadCount])
 		maxLength = estimator.initialReadCount // The first sample must not outweigh the following ones.
 	}
 	if estimator.serviceTime == 0 {
@@ -66,8 +65,8 @@ func (estimator *estimator) addRead(latency, serviceTime time.Duration, wasDevic
 }
 
 // predictServiceTime takes the time since the device's last progress, and whether its oldest request found it idle.
-// The limits of a sample would hide a slow disk during its first reads, so they do not apply here. Instead the largest
-// sample, which may be a stall, is excluded. A sole sample counts only until the device becomes idle.
+// The limits of a sample would hide a slow disk during its first reads, so they do not apply here. Instead their lower
+// median excludes stalls. A sole sample counts only until the device becomes idle.
 func (estimator *estimator) predictServiceTime(sinceProgress time.Duration, wasDeviceIdle bool) time.Duration {
 	switch estimator.initialReadCount {
 	case 0:
@@ -76,12 +75,11 @@ func (estimator *estimator) predictServiceTime(sinceProgress time.Duration, wasD
 		if wasDeviceIdle {
 			return max(sinceProgress, estimator.serviceTime)
 		}
-		return estimator.initialBusyTime
 	case sampleCount:
 		return estimator.serviceTime
 	}
-	trimmedMean := (estimator.initialBusyTime - estimator.maxInitialServiceTime) / time.Duration(estimator.initialReadCount-1)
-	return max(trimmedMean, estimator.serviceTime) // Parallel reads end in bursts, so the remaining samples may be 0.
+	median := estimator.initialServiceTimes[(estimator.initialReadCount-1)/2]
+	return max(median, estimator.serviceTime) // Parallel reads end in bursts, so the median may be 0.
 }
 
 // getDepth returns the number of requests that the device may hold. By Little's law, they then take about 1.5 times

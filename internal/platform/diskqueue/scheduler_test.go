@@ -1,6 +1,7 @@
 package diskqueue
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	_ "github.com/coralreel/coralreel/internal/testutil/propertyseed"
 )
 
@@ -268,5 +270,50 @@ func TestEveryRequestIsDispatchedOnceWithinTheDepth(t *testing.T) {
 			now = expiresAt
 			dispatchAll(t)
 		}
+	})
+}
+
+func TestTwoStallsAmongTheFirstReadsDoNotInflateLaterBacklogs(t *testing.T) {
+	const stallDuration, burstSize = 3 * time.Second, 10
+	for secondIndex := 3; secondIndex < sampleCount; secondIndex++ {
+		for firstIndex := range secondIndex {
+			synctest.Test(t, func(t *testing.T) {
+				disk := &fakeDisk{Scheduler: NewScheduler(), actuators: make(chan struct{}, 1)}
+				for index := range secondIndex + 1 {
+					if disk.latency = hardDiskLatency; index == firstIndex || index == secondIndex {
+						disk.latency = stallDuration
+					}
+					disk.readPosition(ClassStart, 0)
+				}
+				disk.latency = hardDiskLatency
+				disk.startReads(ClassStart, make([]uint64, burstSize)...)
+				if backlog, maxBacklog := disk.GetBacklog(), burstSize*5*hardDiskLatency; backlog > maxBacklog {
+					t.Errorf("firstIndex=%d secondIndex=%d: backlog=%v, expected at most %v", firstIndex, secondIndex, backlog, maxBacklog)
+				}
+				disk.callers.Wait()
+			})
+		}
+	}
+}
+
+// See journal/bugs/reads/fast-reads-hide-a-slow-disk.md.
+func TestDiskThatTurnsSlowReportsItsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency, interval, readCount = 90 * time.Millisecond, 15 * time.Millisecond, 100
+		disk := &fakeDisk{Scheduler: NewScheduler(), latency: 100 * time.Microsecond, actuators: make(chan struct{}, 1)}
+		for range sampleCount {
+			disk.readPosition(ClassBackground, 0)
+		}
+		disk.latency = latency
+		for range readCount {
+			disk.startReads(ClassStart, 0)
+			time.Sleep(interval)
+		}
+		var violation error
+		if backlog, expected := disk.GetBacklog(), readCount*(latency-interval); backlog < expected/2 {
+			violation = fmt.Errorf("backlog=%v, expected about %v", backlog, expected)
+		}
+		knownbug.ExpectFailure(t, violation)
+		disk.callers.Wait()
 	})
 }

@@ -13,4 +13,10 @@ A resolver keeps such a report for up to 2.4 s, and while it refuses views it se
 On real processes, five restarts refused 26 of 400 views without the fix and none with it, as before the regression. The three builds ran at the same time on the same cores.
 
 **Cost.** None measured. `simulation.TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce` had a p90 of 1,104 to 1,272 ms with 13 seeds, against 1,020 to 1,320 ms before.
-Two separate stalls among a disk's first 16 reads still overstate its backlog until those have ended. So does a stall in its very first read, for the requests that wait when it ends, until the second read ends.
+A stall in a disk's very first read still overstates its backlog, for the requests that wait when it ends, until the second read ends.
+
+## Two stalls
+
+That mean still included a second stall. With two stalls of 3 s, five restarts of real processes refused 10 of 400 later views. The estimate is now the lower median of the first reads, and the same run, at the same time, refused none.
+Stalls count only while they are more than half of those reads. `diskqueue.TestTwoStallsAmongTheFirstReadsDoNotInflateLaterBacklogs` reported 8 s for eight waiting reads of 10 ms without this.
+The simulated overload had a p90 of 1,085 to 1,267 ms with six seeds.
