@@ -39,6 +39,16 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the S3 requests fail."
           first_step: "The gateways' logs have the cause. Check 'coralreel status' and the database."
+      - alert: CoralreelS3WritesFail
+        # Writes can be under 1% of all requests.
+        expr: |
+          sum(rate(coralreel_s3_requests_total{operation=~"(Put|Post|Copy|Delete|Create|Upload|Complete|Abort).*", status=~"5..", status!="501"}[5m]))
+          / sum(rate(coralreel_s3_requests_total{operation=~"(Put|Post|Copy|Delete|Create|Upload|Complete|Abort).*"}[5m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the S3 writes fail."
+          first_step: "The gateways' logs have the cause. Check that the nodes accept their token, and have free space."
       - alert: CoralreelS3BatchesAreSlow
         expr: |
           sum(rate(coralreel_s3_index_batch_duration_seconds_sum[5m]))

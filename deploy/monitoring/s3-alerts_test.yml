@@ -50,6 +50,20 @@ tests:
           - { labels: '{alertname="CoralreelS3NoWriter"}', value: 1 }
           - { labels: '{alertname="CoralreelS3RequestsFail"}', value: 1 }
 
+  - name: every upload fails among many reads
+    interval: 1m
+    input_series:
+      - { series: 'up{job="coralreel-s3", instance="a"}', values: 1x90 }
+      - { series: 'coralreel_s3_index_is_writer{instance="a"}', values: 1x90 }
+      - { series: 'coralreel_s3_index_is_outdated{instance="a"}', values: 0x90 }
+      - { series: 'coralreel_s3_requests_total{operation="GetObject", status="200"}', values: 0+10000x90 }
+      - { series: 'coralreel_s3_requests_total{operation="PutObject", status="503"}', values: 0+8x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="CoralreelS3WritesFail"}', value: 1 }
+
   - name: every gateway is down
     interval: 1m
     input_series:
