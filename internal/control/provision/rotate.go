@@ -10,11 +10,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
+// rotationMarkerName is a file of the output directory. It exists while a process directory may lag behind the authority.
+const rotationMarkerName = ".rotation-incomplete"
+
+var errEarlierRotationCompleted = errors.New("an earlier `coralreel secrets` command did not finish, so this one has only renewed every " +
+	"process directory: distribute those, and repeat a command only if its change is missing from the authority")
+
 // RotateSecrets applies step to the authority of outputDirectory, and then reissues the credentials
 // in the directory of every process. A nil step only reissues them. It returns the credentials directories.
+// After an interrupted call, it fails without applying step, because that is usually a repetition.
 func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) ([]IssuedProcess, error) {
 	authority, err := lockAuthority(outputDirectory)
 	if err != nil {
@@ -25,9 +33,15 @@ func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) 
 	if err != nil {
 		return nil, err
 	}
-	if step != nil {
+	markerPath := filepath.Join(outputDirectory, rotationMarkerName)
+	_, err = os.Lstat(markerPath)
+	wasInterrupted := err == nil
+	if err := errors.Join(os.WriteFile(markerPath, nil, 0o600), fsutil.SyncDirectory(outputDirectory)); err != nil {
+		return nil, err
+	}
+	if step != nil && !wasInterrupted {
 		if err := step(authority.Authority); err != nil {
-			return nil, err
+			return nil, errors.Join(err, os.Remove(markerPath))
 		}
 	}
 	var group errgroup.Group
@@ -37,6 +51,12 @@ func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) 
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("the authority is up to date, but not every process directory; `coralreel secrets renew` completes them: %w", err)
+	}
+	if err := os.Remove(markerPath); err != nil {
+		return nil, err
+	}
+	if step != nil && wasInterrupted {
+		return nil, errEarlierRotationCompleted
 	}
 	return issued, nil
 }

@@ -5,7 +5,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
+	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -67,4 +69,42 @@ func TestConcurrentRotationsLoseNoToken(t *testing.T) {
 			t.Errorf("the token with index=%d is lost", index)
 		}
 	}
+}
+
+func TestRepetitionCompletesAnInterruptedRevocation(t *testing.T) {
+	topology, err := parseTopology(t, ExampleTopology)
+	testsupport.RequireSuccess(t, err)
+	outputDirectory := t.TempDir()
+	_, err = CreateCluster(topology, outputDirectory, "")
+	testsupport.RequireSuccess(t, err)
+	var token string
+	issued, err := RotateSecrets(outputDirectory, func(authority *secrets.Authority) (err error) {
+		token, err = authority.IssueToken("admin", "contractor")
+		return err
+	})
+	testsupport.RequireSuccess(t, err)
+	revokeToken := func(authority *secrets.Authority) error { return authority.RevokeToken("contractor") }
+	var interrupted sync.WaitGroup
+	interrupted.Go(func() {
+		_, _ = RotateSecrets(outputDirectory, func(authority *secrets.Authority) error {
+			defer runtime.Goexit()
+			return revokeToken(authority)
+		})
+	})
+	interrupted.Wait()
+
+	if _, err := RotateSecrets(outputDirectory, revokeToken); !errors.Is(err, errEarlierRotationCompleted) {
+		t.Errorf("error=%v expected=%v", err, errEarlierRotationCompleted)
+	}
+	for _, process := range issued {
+		if credentials, err := secrets.LoadCredentials(process.Directory); err != nil || credentials.IsAdminToken(token) {
+			t.Errorf("process=%s error=%v, expected credentials without the revoked token", process.Name, err)
+		}
+	}
+	// Neither that call nor a refused step affects the next one.
+	if _, err := RotateSecrets(outputDirectory, revokeToken); err == nil || errors.Is(err, errEarlierRotationCompleted) {
+		t.Errorf("error=%v, expected an unknown name", err)
+	}
+	_, err = RotateSecrets(outputDirectory, (*secrets.Authority).AddTokens)
+	testsupport.RequireSuccess(t, err)
 }
