@@ -40,6 +40,13 @@ func (cluster *Cluster) isIsolated() bool { return len(cluster.listUnreachableRe
 
 const restoreHoldersStep = "Stop no node and wipe no disk. Bring back the unreachable nodes and the failed volumes with their data."
 
+// mayHaveHiddenRecords reports whether a member may have records that it does not serve at present.
+func (cluster *Cluster) mayHaveHiddenRecords() bool {
+	return cluster.UnassessedGroups > 0 || slices.ContainsFunc(cluster.Nodes, func(node Node) bool {
+		return !node.IsReachable || node.FailedVolumes > 0 || node.hasStalledDisk() || node.UnreadyGroups > 0
+	})
+}
+
 func detectUnreadableVideos(cluster *Cluster) Finding {
 	if cluster.UnreadableVideos == 0 || cluster.isIsolated() {
 		return Finding{}
@@ -49,7 +56,10 @@ func detectUnreadableVideos(cluster *Cluster) Finding {
 		Summary: fmt.Sprintf("%s cannot be read: %s reaches too few of their records.", formatQuantity(cluster.UnreadableVideos, "video"),
 			cluster.ReportedBy),
 	}
-	if len(cluster.listUnreachableRegions()) == 0 {
+	if !cluster.mayHaveHiddenRecords() {
+		finding.FirstStep = "Every node and disk answers, so no member has the missing records. " +
+			"Restore the videos with 'coralreel import', or find and delete them as the runbook 'Lost videos' describes."
+	} else if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = restoreHoldersStep
 	}
 	return finding

@@ -161,6 +161,11 @@ func TestDiagnose(t *testing.T) {
 			cluster.disconnectRegion(2)
 			cluster.UnassessedGroups, cluster.UnreadableVideos = 2, 7
 		}, VerdictUnavailable, "unreadable_videos unassessed_groups unreachable_regions at_risk_videos degraded_videos", "7 videos cannot be read", "Do not restart"},
+		{"videos unreadable beside a failed volume", func(cluster *Cluster) {
+			cluster.UnreadableVideos, cluster.Nodes[0].FailedVolumes = 7, 1
+		}, VerdictUnavailable, "unreadable_videos failed_volumes", "7 videos cannot be read", "Bring back"},
+		{"videos unreadable although every node and disk answers", func(cluster *Cluster) { cluster.UnreadableVideos = 7 },
+			VerdictUnavailable, "unreadable_videos", "7 videos cannot be read", "coralreel import"},
 		{"other files fill two regions", func(cluster *Cluster) {
 			for index := 3; index < 9; index++ {
 				cluster.Nodes[index].Report = buildReport(0, 4096)

@@ -84,6 +84,8 @@ type task struct {
 	// holder starts with its lowest ranks, so they share the rebuilds, and none waits for another.
 	rank  int
 	state taskState
+	// isLost is set, with taskFailed, if no member of the cluster can supply what the video's stripe lacks.
+	isLost bool
 }
 
 type taskState int
@@ -109,6 +111,10 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 		return assessed
 	}
 	assessed.margin = locations.Fragments.Count() - clusterMap.GetDataFragmentCount(group)
+	if assessed.margin < 0 && locations.Replicas|locations.MisplacedFragments == 0 && hasEveryHolderAnswered(clusterMap, group, locations.Answered) {
+		assessed.state, assessed.isLost = taskFailed, true
+		return assessed
+	}
 	// An inspection leaves out the previous holders of moving slots, which may have records too.
 	var moving clustermap.SlotSet
 	for slot, holders := range clusterMap.Groups[assessed.id.GetGroup()].Slots {
@@ -130,6 +136,20 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 	return assessed
 }
 
+// hasEveryHolderAnswered reports whether the current holders of answered are the only holders of group, current
+// or previous, that are not removed.
+func hasEveryHolderAnswered(clusterMap *clustermap.Map, group uint32, answered clustermap.SlotSet) bool {
+	isMember := func(node clustermap.NodeIndex) bool {
+		return node != clustermap.NoNode && clusterMap.Nodes[node].State != clustermap.StateRemoved
+	}
+	for slot, holders := range clusterMap.Groups[group].Slots {
+		if isMember(holders.Previous) || isMember(holders.Node) && !answered.Has(slot) {
+			return false
+		}
+	}
+	return true
+}
+
 // compareTasks orders the least redundant videos first, and of equal margins the replicas.
 func compareTasks(left, right task) int {
 	return cmp.Or(cmp.Compare(left.margin, right.margin), cmp.Compare(left.kind, right.kind), cmp.Compare(left.rank, right.rank))
@@ -148,6 +168,9 @@ func addOutcomes(outcomes map[bucketKey]outcome, tasks []task) {
 		case taskFailed:
 			result.hasFailed = true
 			result.missingCount++
+			if item.isLost {
+				result.lostCount++
+			}
 		case taskPending:
 			if !result.hasDeferred || item.margin < result.deferredMargin {
 				result.hasDeferred, result.deferredMargin = true, item.margin

@@ -53,7 +53,9 @@ type bucket struct {
 	// number of records that this node had at that time.
 	missingCount, ownCount int
 	isInPage               bool
-	attempts               attempts
+	// lacksOnlyLostVideos is the result of a page of the latest comparison.
+	lacksOnlyLostVideos bool
+	attempts            attempts
 }
 
 // attempts is what earlier pages found out about a bucket.
@@ -103,11 +105,16 @@ type page struct {
 // outcome is what a page has left undone in one bucket.
 type outcome struct {
 	missingCount, ownCount int // As in bucket.
+	lostCount              int // The part of missingCount whose tasks have isLost.
 	deferredMargin         int
 	hasDeferred            bool
 	hasFailed              bool
 	// isUnlisted is set if a source failed to list the bucket, so missingCount may be too low.
 	isUnlisted bool
+}
+
+func (result outcome) lacksOnlyLostVideos() bool {
+	return result.lostCount > 0 && result.lostCount == result.missingCount && !result.isUnlisted
 }
 
 // backlog is the priority queue of everything that this node lacks, least redundant first. It holds
@@ -251,6 +258,7 @@ func (backlog *backlog) finishPage(finished page, outcomes map[bucketKey]outcome
 			if current == taken && !result.isUnlisted || result.missingCount > current.missingCount {
 				current.missingCount, current.ownCount = result.missingCount, result.ownCount
 			}
+			current.lacksOnlyLostVideos = current == taken && result.lacksOnlyLostVideos()
 			current.isInPage, current.attempts = false, current.attempts.add(result, now)
 		}
 	}
@@ -284,13 +292,14 @@ func (backlog *backlog) countMissingRecords(getOwnCount func(bucketKey) int) (mi
 	return missingCount
 }
 
-// listFilledEnds returns the moves to this node whose groups lack nothing.
+// listFilledEnds returns the moves to this node whose groups lack nothing that any member can supply. A lost video stays in
+// the backlog, but a move that waited for it would keep its slot out of every listing.
 func (backlog *backlog) listFilledEnds() []placement.MoveEnd {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
 	hasBucket := map[uint32]bool{}
-	for key := range backlog.buckets {
-		hasBucket[key.group] = true
+	for key, remaining := range backlog.buckets {
+		hasBucket[key.group] = hasBucket[key.group] || !remaining.lacksOnlyLostVideos
 	}
 	return slices.DeleteFunc(slices.Clone(backlog.moveEnds), func(end placement.MoveEnd) bool { return hasBucket[end.Group] })
 }
