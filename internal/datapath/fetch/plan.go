@@ -41,7 +41,8 @@ type source struct {
 	region       uint8
 	slot         uint8
 	state        sourceState
-	// joinsPrevious makes the plan ask this source whenever it asks the one before.
+	// joinsPrevious makes the plan ask this source whenever it asks the one before. If tryChargeHedge refuses it then,
+	// it is asked later like any other source.
 	joinsPrevious bool
 	// isParent marks a parent in a fan-out tree. It only relieves the next source, so replacing it takes no token.
 	isParent bool
@@ -134,9 +135,7 @@ func (plan *plan) selectSources(
 			if next.state != sourceUnasked || isAvoided[next.region] != isLastResort {
 				continue
 			}
-			if !next.joinsPrevious {
-				isNeeded = next.parts&^expected.onTime != 0 && plan.lacksParts(&expected, isLastResort)
-			}
+			isNeeded = next.joinsPrevious && isNeeded || next.parts&^expected.onTime != 0 && plan.lacksParts(&expected, isLastResort)
 			if isNeeded && environment.GetHealth(next.node) >= plan.failedHealth {
 				next.state = sourceEnded
 			} else if isNeeded && plan.tryChargeHedge(&expected, next, environment) {
