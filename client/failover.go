@@ -71,7 +71,11 @@ func (c *Client) executeRequest(ctx context.Context, set *endpointSet, r request
 			return nil
 		}
 		// Each attempt starts the handler's work again, so the next one gets twice the time.
-		if r.handlerTime > 0 && errors.Is(err, errStalled) {
+		needsMoreTime := r.handlerTime > 0
+		if r.waitsForWorkingEndpoint {
+			needsMoreTime = f.getEndpoint().health.hasRespondedSince(time.Now().Add(-c.options.StallTimeout / 2))
+		}
+		if needsMoreTime && errors.Is(err, errStalled) {
 			r.handlerTime += min(r.handlerTime+c.options.StallTimeout, max(fullLinkTimeout-r.handlerTime, 0))
 		}
 		err = f.prepareRetry(ctx, err)

@@ -100,8 +100,8 @@ func (c *Client) startHealthProbe(e *endpoint, timeout time.Duration) {
 	}
 }
 
-// watchEndpoint probes the endpoint of an upload whenever it has answered nothing for an interval, and makes other operations
-// avoid it until it answers. An upload cannot be hedged, so each one that reaches a hung endpoint waits for StallTimeout.
+// watchEndpoint probes the endpoint of an upload or a listing whenever it has answered nothing for an interval, and makes other operations
+// avoid it until it answers. Neither is hedged, so each one that reaches a hung endpoint waits for StallTimeout.
 func (a *attempt) watchEndpoint() {
 	timeout := a.client.options.StallTimeout
 	for checkedAt := time.Now(); wait.Sleep(a.ctx, timeout/uploadChecksPerTimeout); checkedAt = time.Now() {

@@ -89,10 +89,7 @@ type listPage struct {
 func (c *Client) fetchPage(ctx context.Context, adminEndpoints *endpointSet, query pageQuery) (page listPage, err error) {
 	parameters := url.Values{"cursor": {query.cursor}, "limit": {strconv.Itoa(query.limit)}, "part": {query.part.String()}}
 	listing := request{method: http.MethodGet, path: query.path + "?" + parameters.Encode(), header: c.newAuthorizedHeader()}
-	if query.limit == initialPageSize {
-		// No smaller page remains to try, so the time grows with each attempt that stalls on a full link.
-		listing.handlerTime = c.options.StallTimeout / 10
-	}
+	listing.waitsForWorkingEndpoint = query.limit == initialPageSize // A larger page has a smaller one to fall back to.
 	err = c.executeRequest(ctx, adminEndpoints, listing, func(a *attempt) (err error) {
 		page, err = readPage(a, query.part)
 		if err == nil && query.cursor != "" && page.nextCursor == query.cursor {

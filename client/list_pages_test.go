@@ -48,7 +48,9 @@ func TestListWaitsForAPageThatCrossesFullLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		id, _ := videotest.GenerateVideo(1, 0, 1)
 		transport := causeTransport(func(writer http.ResponseWriter, request *http.Request) {
-			wait.Sleep(request.Context(), time.Minute)
+			if request.URL.Path != healthPath {
+				wait.Sleep(request.Context(), time.Minute)
+			}
 			_ = json.NewEncoder(writer).Encode(map[string]any{"ids": []string{id.String()}})
 		})
 		c := newTestClient(t, simulatedEndpoints, Options{AdminEndpoints: simulatedEndpoints, Transport: transport})
@@ -62,5 +64,21 @@ func TestListWaitsForAPageThatCrossesFullLinks(t *testing.T) {
 		if !slices.Equal(listedIDs, []string{id.String()}) {
 			t.Errorf("listedIDs=%q expected=%s", listedIDs, id)
 		}
+	})
+}
+
+func TestListGivesHungEndpointsNoMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := causeTransport(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		c := newTestClient(t, simulatedEndpoints, Options{AdminEndpoints: simulatedEndpoints, Transport: transport})
+		startTime := time.Now()
+		var lastErr error
+		for _, err := range c.List(t.Context()) {
+			lastErr = err
+		}
+		if limit := time.Duration(c.options.MaxAttempts+1) * c.options.StallTimeout; lastErr == nil || time.Since(startTime) > limit {
+			t.Errorf("error=%v elapsed=%s limit=%s", lastErr, time.Since(startTime), limit)
+		}
+		time.Sleep(time.Minute) // The last probes end.
 	})
 }

@@ -27,6 +27,8 @@ type request struct {
 	isHedged bool
 	// handlerTime extends the stall timeout until the response header.
 	handlerTime time.Duration
+	// waitsForWorkingEndpoint extends handlerTime only after a stall during which the endpoint answered health checks.
+	waitsForWorkingEndpoint bool
 	// document is a small body that each attempt sends.
 	document string
 	// body is nil except for an upload; bodyBytes is -1 if its size is unknown.
@@ -126,6 +128,9 @@ func (a *attempt) sendRequest(r request) error {
 	}
 	if r.handlerTime > 0 {
 		a.stallTimer.Reset(a.stallTimeout + r.handlerTime)
+	}
+	if r.waitsForWorkingEndpoint {
+		go a.watchEndpoint()
 	}
 	startTime := time.Now()
 	a.response, err = a.client.options.Transport.RoundTrip(httpRequest) //nolint:bodyclose // attempt.Close closes it.

@@ -4,8 +4,10 @@
 
 **Cause.** The client ended each attempt after its stall timeout of 10 s, and the next one started the page again.
 
-**Fix.** As for a manifest, the time doubles with each attempt that stalls. A large page still falls back to small ones instead.
+**Fix.** The time doubles with each attempt that stalls while its endpoint answers health checks. A large page still falls back to small ones instead.
 
-**Cost.** Each further hung admin endpoint delays a listing twice as long as the one before. That listing took 93 s.
+**What failed.** Doubling it after every stall, as for a manifest, made a listing wait for half an hour if all endpoints hung. A test of the fix found that.
 
-**Test.** `TestListWaitsForAPageThatCrossesFullLinks`.
+**Cost.** A health check every 2 s during a slow page. That listing took 93 s.
+
+**Tests.** `TestListWaitsForAPageThatCrossesFullLinks`, `TestListGivesHungEndpointsNoMoreTime`.
