@@ -324,3 +324,30 @@ func TestHAProxiesOfOneMachineShareNoFile(t *testing.T) {
 		t.Errorf("both instances have statePath=%s", first.statePath)
 	}
 }
+
+// The former worker sends no health checks, so it sees no response of any node while the verification lasts.
+func TestHAProxyKeepsASlowVerificationThroughAReload(t *testing.T) {
+	t.Parallel()
+	path := mockVideoPath + "/verification"
+	var verificationCount, checkCount atomic.Int64
+	site := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != path {
+			checkCount.Add(1)
+		} else if verificationCount.Add(1) == 1 {
+			wait.Sleep(request.Context(), 5*time.Second)
+		}
+	})
+	address := site.allocateAddress()
+	haproxy := site.startReloadableHAProxy(configurationWriters["nodes"](site, address), address)
+	waitUntilAtLeast(t, &checkCount, 30)
+	haproxy.saveState()
+	results := make(chan error, 1)
+	go func() {
+		results <- checkRequest(t, "http://"+address, hungRequest{http.MethodGet, path, 0, http.StatusOK}, time.Minute)
+	}()
+	waitUntilAtLeast(t, &verificationCount, 1)
+	reloadMaster(t, haproxy.master, syscall.SIGUSR2)
+	if err := <-results; err != nil || verificationCount.Load() != 1 {
+		t.Errorf("error=%v verificationCount=%d, expected one verification", err, verificationCount.Load())
+	}
+}

@@ -9,11 +9,13 @@ A read is judged once, after 500 ms, so it stayed. A verification stayed for the
 
 **Fix.** HAProxy also stores the time of each node's last response. A read moves if that is 450 ms old, and 150 ms older than the node's round trip. A verification moves if it is 2.5 s old. The same run then had no such read.
 
+**What failed.** The worker that a reload replaces sends no checks, so at first it took every node for hung, and repeated a slow verification 12 times. A test of the fix found that. That worker now keeps the former rules.
+
 **Cost.** One more write to the table for each response. A read without a route now moves off a node that answers nothing for 450 ms, as one with a route did already.
 
 **Limit.** A read that is sent more than 50 ms before the node's last response arrives can still wait, like one on which the node has begun to work.
 
-**Test.** `TestHAProxyMovesARequestOffANodeThatHangsDuringACheck`.
+**Tests.** `TestHAProxyMovesARequestOffANodeThatHangsDuringACheck`, `TestHAProxyKeepsASlowVerificationThroughAReload`.
 
 `TestHAProxyKeepsASlowReadOnANodeThatAnswers` relied on the bug. Its other reads never overlapped, so `leastconn` sent none to the slow read's node, which therefore answered nothing.
 It passed 20 of 25 attempts, and repeated the others. Its other reads now take 100 ms, so every node answers some.
