@@ -1029,7 +1029,7 @@ components:
               disk:
                 type: object
                 description: The space of its data directory, counted up to 10 GiB
-                properties: {directory: {type: string}, limit_bytes: *count, available_bytes: *count}
+                properties: {directory: {type: string}, limit_bytes: *count, available_bytes: *count, failure: {type: string, description: The error of its latest write probe}}
               newest_format_version: *newestFormatVersion
               is_starting: {type: boolean, description: Its first election may still be in progress}
               certificates: *certificates

@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: "{{ $value }} controllers are unreachable."
           first_step: "Restart or replace it before a second one fails."
+      - alert: CoralreelControllerDiskFault
+        expr: max(coralreel_cluster_finding{kind="controller_disks"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of a controller has failed, is stalled, or is nearly full.
+          first_step: "'coralreel status' names it. Repair it before a second one fails."
       - alert: CoralreelControllerOutsideQuorum
         expr: coralreel_controller_quorum == 0 and on () max(coralreel_controller_quorum) == 1
         for: 15m

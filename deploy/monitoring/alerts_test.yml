@@ -91,6 +91,7 @@ tests:
       - { series: 'coralreel_cluster_demotion_paused{instance="a"}', values: 1x400 }
       - { series: 'coralreel_cluster_unreadable_videos{instance="a"}', values: 2x400 }
       - { series: 'coralreel_cluster_finding{instance="a", kind="cut_links"}', values: 1x400 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="controller_disks"}', values: 1x400 }
       - { series: 'coralreel_cluster_finding{instance="a", kind="uploads_refused"}', values: 1x400 }
       - { series: 'coralreel_controller_connected{instance="a"}', values: 0x400 }
       - { series: 'coralreel_unready_groups{instance="a"}', values: 3x400 }
@@ -119,6 +120,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="CoralreelCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CoralreelCertificateInvalid"}', value: 1 }
+          - { labels: '{alertname="CoralreelControllerDiskFault"}', value: 1 }
           - { labels: '{alertname="CoralreelControllerOutsideQuorum"}', value: 1 }
           - { labels: '{alertname="CoralreelCorruptRecords"}', value: 1 }
           - { labels: '{alertname="CoralreelDemotionPaused"}', value: 1 }

@@ -8,6 +8,8 @@ func detectControllerDiskFaults(cluster *Cluster) Finding {
 		switch disk := controller.Disk; {
 		case disk != nil && tierSpace{disk.LimitBytes, disk.AvailableBytes}.isNearlyFull():
 			faults = append(faults, controller.Name+":"+disk.Directory+" has under a tenth of its space free")
+		case disk != nil && disk.Failure != "":
+			faults = append(faults, controller.Name+":"+disk.Directory+" has failed")
 		case controller.Problem == protocol.ProblemStalled && cluster.ControlPlane.HasQuorum: // Without a quorum, no controller can read.
 			faults = append(faults, controller.Name+" may be stalled")
 		}

@@ -85,6 +85,9 @@ func TestDiagnose(t *testing.T) {
 			cluster.ControlPlane.Controllers[1].Disk = &protocol.DiskSpace{Directory: "/a", LimitBytes: 1e9, AvailableBytes: 2e8}
 			cluster.ControlPlane.Controllers[2].Disk = &protocol.DiskSpace{Directory: "/b", LimitBytes: 1e9, AvailableBytes: 5e7}
 		}, VerdictDegraded, "controller_disks", "fault: west-controller:/b has under a tenth", "Free space"},
+		{"controller with a failed disk", func(cluster *Cluster) {
+			cluster.ControlPlane.Controllers[2].Disk = &protocol.DiskSpace{Directory: "/b", Failure: "input/output error"}
+		}, VerdictDegraded, "controller_disks", "west-controller:/b has failed", "kernel log"},
 		{"controller with a stalled disk", func(cluster *Cluster) {
 			cluster.ControlPlane.Controllers[2].Problem = protocol.ProblemStalled
 		}, VerdictDegraded, "controller_disks", "west-controller may be stalled", "kernel log"},

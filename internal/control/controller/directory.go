@@ -110,7 +110,7 @@ func (d *dataDirectory) format() (err error) {
 
 func (d *dataDirectory) close() {
 	if d.lock != nil {
-		_ = d.lock.Close() // Nothing was written to it.
+		_ = d.lock.Close() // Its content has no meaning.
 	}
 }
 

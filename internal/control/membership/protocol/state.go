@@ -23,4 +23,6 @@ type DiskSpace struct {
 	Directory      string `json:"directory"`
 	LimitBytes     int64  `json:"limit_bytes"`
 	AvailableBytes int64  `json:"available_bytes"`
+	// Failure is the error of the latest write probe.
+	Failure string `json:"failure,omitempty"`
 }
