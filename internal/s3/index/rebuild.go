@@ -66,8 +66,10 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 		return RebuildReport{}, errConcurrentWriter
 	}
 	err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) (err error) {
-		err = lockSchema(ctx, q)
-		if err == nil && (previousErr == nil || isEmpty) {
+		if err := lockSchema(ctx, q); err != nil {
+			return err
+		}
+		if previousErr == nil || isEmpty {
 			err = s.requireUnchanged(ctx, q, previous)
 		}
 		if err == nil {
