@@ -74,11 +74,19 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 		problem = fmt.Sprintf("has %d tombstones, but its manifest says %d", tombstoneCount, manifest.Tombstones)
 	case videoCount < manifest.Videos:
 		problem = fmt.Sprintf("has %d videos, but its manifest says %d", videoCount, manifest.Videos)
+	case hasOtherS3Time(options.Directory, manifest):
+		problem = "was updated meanwhile, so repeat the import, which may lack S3 videos of the new manifest"
 	default:
 		summary.S3Time = manifest.S3Time
 		return summary, nil
 	}
 	return summary, fmt.Errorf("export %q %s; those that it has are imported", options.Directory, problem)
+}
+
+// hasOtherS3Time reports whether an export has replaced the S3 names of start. It does not wait for an import, which may last days.
+func hasOtherS3Time(directory string, start Manifest) bool {
+	end, err := ReadManifest(directory)
+	return err != nil || !end.S3Time.Equal(start.S3Time)
 }
 
 // selectPart yields the selected IDs. It passes the others to countOther, so that every part notices a missing file.

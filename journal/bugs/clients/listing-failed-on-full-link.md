@@ -8,6 +8,6 @@
 
 **What failed.** Doubling it after every stall, as for a manifest, made a listing wait for half an hour if all endpoints hung. A test of the fix found that.
 
-**Cost.** A health check every 2 s during a slow page. That listing took 93 s.
+**Cost.** A health check every 2 s during a slow page. That listing took 93 to 151 s.
 
 **Tests.** `TestListWaitsForAPageThatCrossesFullLinks`, `TestListGivesHungEndpointsNoMoreTime`.
