@@ -1,9 +1,6 @@
 package index
 
-import (
-	"maps"
-	"time"
-)
+import "time"
 
 const (
 	// cacheValidity is how long after the start of a successful poll a gateway serves reads from memory.
@@ -24,15 +21,22 @@ type rowCache struct {
 
 	objects *objectCache
 
-	// invalidatedAt has the time at which this process saw the invalidation of a row. For the batches
-	// before resetAt, it does not know the rows.
-	invalidatedAt map[string]time.Time
-	resetAt       time.Time
-	prunedAt      time.Time
+	// invalidations has the recent ones by row. For the batches before resetAt, this process does not know the rows.
+	invalidations map[string]invalidation
+	// forgottenSequence is the last batch whose rows may be missing from invalidations.
+	forgottenSequence int64
+	resetAt           time.Time
+	prunedAt          time.Time
+}
+
+// invalidation is the last batch that has changed a row, and the time at which this process saw it.
+type invalidation struct {
+	sequence int64
+	seenAt   time.Time
 }
 
 func newRowCache(maxBytes int) *rowCache {
-	return &rowCache{objects: newObjectCache(maxBytes), invalidatedAt: map[string]time.Time{}}
+	return &rowCache{objects: newObjectCache(maxBytes), invalidations: map[string]invalidation{}}
 }
 
 // isContinuedBy reports whether outcomes has exactly the batches from c.applied to the head.
@@ -52,19 +56,23 @@ func (c *rowCache) advanceToHead(current head, outcomes []outcome, now time.Time
 	if !c.isContinuedBy(current, outcomes) {
 		c.objects.removeAllObjects()
 		c.resetAt = now
+		c.forgottenSequence = current.Applied.Sequence
 	}
 	c.databaseID = current.databaseID
 	c.applied = current.Applied
 	for _, next := range outcomes {
 		for _, rowKey := range next.InvalidatedKeys {
 			c.objects.removeObject(rowKey)
-			c.invalidatedAt[rowKey] = now
+			c.invalidations[rowKey] = invalidation{next.Position.Sequence, now}
 		}
 	}
 	if now.Sub(c.prunedAt) > invalidationDelay {
-		maps.DeleteFunc(c.invalidatedAt, func(_ string, seenAt time.Time) bool {
-			return now.Sub(seenAt) > invalidationDelay
-		})
+		for rowKey, last := range c.invalidations {
+			if now.Sub(last.seenAt) > invalidationDelay {
+				delete(c.invalidations, rowKey)
+				c.forgottenSequence = max(c.forgottenSequence, last.sequence)
+			}
+		}
 		c.prunedAt = now
 	}
 }
@@ -72,6 +80,11 @@ func (c *rowCache) advanceToHead(current head, outcomes []outcome, now time.Time
 // isCurrent reports whether a row that was read at version reflects every batch up to c.applied.
 func (c *rowCache) isCurrent(version rowVersion) bool {
 	return version.databaseID == c.databaseID && version.sequence >= c.applied.Sequence
+}
+
+// isUnchangedSince reports whether no batch from version to c.applied has changed or deleted a row that was present.
+func (c *rowCache) isUnchangedSince(rowKey string, version rowVersion) bool {
+	return version.databaseID == c.databaseID && version.sequence >= max(c.forgottenSequence, c.invalidations[rowKey].sequence)
 }
 
 // addObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
@@ -86,7 +99,7 @@ func (c *rowCache) addObject(objectRow row, object *Object, version rowVersion) 
 func (c *rowCache) getAcknowledgementTime(rowKeys []string) time.Time {
 	latest := c.resetAt
 	for _, rowKey := range rowKeys {
-		if seenAt := c.invalidatedAt[rowKey]; seenAt.After(latest) {
+		if seenAt := c.invalidations[rowKey].seenAt; seenAt.After(latest) {
 			latest = seenAt
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	standbyTimeout = 250 * time.Millisecond
 	// standbyRetryDelay is how long lookups avoid a standby after an error.
 	standbyRetryDelay = 5 * time.Second
+	// staleReadTimeout replaces both while the standby is the only source of a bucket with StaleSeconds.
+	staleReadTimeout = 2 * time.Second
 )
 
 // Lookup returns an object, ErrNoSuchBucket or ErrNoSuchKey. It reflects every write that any gateway
@@ -34,7 +36,11 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, er
 		return object, nil
 	}
 
-	objectRow, version, err := x.readObjectRow(ctx, encodeObjectKey(bucket.ID, key))
+	readRow := x.readObjectRow
+	if bucket.StaleSeconds > 0 && x.standby != nil && x.validation.Load().getAge() > cacheValidity {
+		readRow = x.readRowWithoutPoll
+	}
+	objectRow, version, err := readRow(ctx, encodeObjectKey(bucket.ID, key))
 	if err != nil {
 		return nil, wrapUnavailable(err)
 	}
@@ -64,6 +70,21 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 			x.metrics.standbyLookups.Inc()
 			return objectRow, version, nil
 		}
+	}
+	x.metrics.primaryLookups.Inc()
+	return x.readPrimaryRow(ctx, rowKey)
+}
+
+// readRowWithoutPoll is readObjectRow while the primary is probably unreachable. The standby then never catches up, so it
+// may lack batches that the last poll has seen, if they did not change this row.
+func (x *Index) readRowWithoutPoll(ctx context.Context, rowKey string) (row, rowVersion, error) {
+	objectRow, version, err := readVersionedRow(ctx, x.standby.database, rowKey, staleReadTimeout)
+	x.mutex.Lock()
+	isUnchanged := x.cache.isUnchangedSince(rowKey, version)
+	x.mutex.Unlock()
+	if err == nil && isUnchanged && objectRow.isPresent() {
+		x.metrics.standbyLookups.Inc()
+		return objectRow, version, nil
 	}
 	x.metrics.primaryLookups.Inc()
 	return x.readPrimaryRow(ctx, rowKey)
