@@ -19,10 +19,15 @@ An earlier attempt also delayed the moves, and was reverted for three side effec
 | `cluster add` did not show how much would move | The plan keeps the undone moves, and counts them as later ones |
 | The status had no moves for a moment after the node's start | It counts the slots that unregistered nodes lack, and one map both registers and moves |
 
-**Cost.** Moves begin about a second after a node's start, need the controllers' quorum then, and wait while a region has a mass failure. The plan of an addition has `move_count` 0. Reads and writes are unchanged.
+**Cost.** Moves begin about a second after a node's start, need the controllers' quorum then, and wait while a region has a mass failure. The plan of an addition has `move_count` 0. Reads are unchanged.
 
 **Tests.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts`, `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts`, `TestDemotionSucceedsBeforeAddedNodesStart`,
 `TestPlanShowsTheMovesThatTheRegistrationStarts`, and those of `placement/withheld_test.go`.
+
+## New groups
+
+An independent test of that fix added the nodes with `--grow`. Uploads entered the new groups at once, so up to 9 of 40 demotions failed, and 22 of 200 new videos got `503` after the loss of the budget and a restart.
+A gateway now draws a group with an unregistered holder only if its 256 samples find no other, which costs each upload one pass over a group's slots. The test is `TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust`.
 
 ## What failed
 
@@ -35,3 +40,6 @@ and the planner panicked on a new group of an unregistered node.
 
 Release 0.5.0 cannot decode the mark, so before an upgrade is finalized the slots move at once. They also do to a node that replaces a failed one in the same change, and after a recovery of the controllers, which clears the marks.
 `TestUnstartedNodeBlocksNoDeleteBeforeFinalization` and `TestUnstartedNodeBlocksNoReadBeforeFinalization` are the expected failures.
+
+A listing still needs a quorum of each new group, because a newer map may have registered its holders. So does a video that entered such a group by an import, or because all others were full.
+`TestListingSucceedsWithinFaultBudgetBeforeNodesOfNewGroupsStart` is the expected failure.
