@@ -59,11 +59,16 @@ func (p *pool) hasDownCandidateReceiver(slot clustermap.Slot, position int, prev
 // chooseReceiver returns the member that should take a slot from a node that is
 // not active or out of space, or nil if the move must wait.
 func (p *pool) chooseReceiver(group uint32, position int) *member {
-	slots := p.getSlots(group)
-	slot := slots[position]
-	if p.m.Nodes[slot.Node].State.IsServing() && !p.canStartVoluntaryMove(group, position) {
+	if p.m.Nodes[p.getSlots(group)[position].Node].State.IsServing() && !p.canStartVoluntaryMove(group, position) {
 		return nil
 	}
+	return p.findBestReceiver(group, position)
+}
+
+// findBestReceiver is chooseReceiver without the limits on voluntary moves.
+func (p *pool) findBestReceiver(group uint32, position int) *member {
+	slots := p.getSlots(group)
+	slot := slots[position]
 	// Either holder may have a last replica, so both stay listed until another candidate ends the move.
 	if p.hasDownCandidateReceiver(slot, position, clustermap.StateDown) {
 		return nil

@@ -112,14 +112,30 @@ func (p *pool) tryPassSlotOn(group uint32, position int) bool {
 	if state := p.m.Nodes[source].State; state.IsServing() || state == clustermap.StateDown && position < clustermap.CandidateCount {
 		return false
 	}
+	if position < clustermap.CandidateCount && slices.ContainsFunc(p.getSlots(group)[:clustermap.CandidateCount], p.isUnblockedMove) {
+		return false
+	}
 	slot.Previous = clustermap.NoNode
-	receiver := p.chooseReceiver(group, position)
+	var receiver *member
+	if p.canUseSpareMachine(group, position) {
+		receiver = p.findBestReceiver(group, position)
+	}
 	if receiver == nil || receiver.isFull {
 		slot.Previous = source
 		return false
 	}
 	p.assignSlot(group, position, receiver)
 	return true
+}
+
+// isUnblockedMove reports whether slot is moving, unless that is a repair to a member that is out of space. Two such
+// repairs must not wait for each other, and passing one on adds no moving slot.
+func (p *pool) isUnblockedMove(slot clustermap.Slot) bool {
+	if slot.Previous == clustermap.NoNode {
+		return false
+	}
+	receiver := p.memberByNode[slot.Node]
+	return receiver == nil || !receiver.isOutOfSpace || p.m.Nodes[slot.Previous].State.IsServing()
 }
 
 func (p *pool) moveOneSlotFrom(source *member) {

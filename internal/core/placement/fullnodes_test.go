@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -98,6 +99,49 @@ func TestRepairLeavesReceiverWhoseDiskStaysFull(t *testing.T) {
 	var violation error
 	if fullCount, _ := planWithFullNode(t, plan.Map, placement.Change{}); fullCount > 0 {
 		violation = fmt.Errorf("fullCount=%d slots are still moving to the full node", fullCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Each of the two repairs would otherwise wait for the other, because only one candidate slot of a region moves voluntarily.
+func TestTwoCandidateRepairsLeaveFullReceivers(t *testing.T) {
+	current := placementtest.CreateMap(t, 3, 8)
+	failed := current.Groups[0].Slots[:2]
+	plan, err := placement.PlanChange(current, placement.Change{Remove: []string{current.Nodes[failed[0].Node].Name, current.Nodes[failed[1].Node].Name}})
+	testsupport.RequireSuccess(t, err)
+	repairs, freeBytes := slices.Clone(plan.Map.Groups[0].Slots[:2]), map[clustermap.NodeIndex]int64{}
+	for index := range current.Nodes {
+		freeBytes[clustermap.NodeIndex(index)] = 1 << 40
+	}
+	freeBytes[repairs[0].Node], freeBytes[repairs[1].Node] = 0, 0
+	for passedSlot, repair := range repairs {
+		for range 2 { // The second plan must start no further move.
+			plan, err = placement.PlanChange(plan.Map, placement.Change{FreeBytes: freeBytes})
+			testsupport.RequireSuccess(t, err)
+		}
+		slots := plan.Map.Groups[0].Slots
+		if slots[passedSlot].Previous != repair.Node || freeBytes[slots[passedSlot].Node] == 0 || passedSlot == 0 && slots[1] != repairs[1] {
+			t.Fatalf("slots=%+v, expected only slot=%d of repairs=%+v to be passed on to a node with space", slots[:2], passedSlot, repairs)
+		}
+		slots[passedSlot].Previous = clustermap.NoNode // The move ends.
+	}
+}
+
+// Each holder has a part of the records, and other files take whatever either frees.
+func TestMoveBetweenTwoFullNodesLeavesItsReceiver(t *testing.T) {
+	current := placementtest.CreateMap(t, 3, 8)
+	plan, err := placement.PlanChange(current, placement.Change{Drain: []string{current.Nodes[current.Groups[0].Slots[0].Node].Name}})
+	testsupport.RequireSuccess(t, err)
+	move, freeBytes := plan.Map.Groups[0].Slots[0], map[clustermap.NodeIndex]int64{}
+	for index := range current.Nodes {
+		freeBytes[clustermap.NodeIndex(index)] = 1 << 40
+	}
+	freeBytes[move.Node], freeBytes[move.Previous] = 0, 0
+	plan, err = placement.PlanChange(plan.Map, placement.Change{FreeBytes: freeBytes})
+	testsupport.RequireSuccess(t, err)
+	var violation error
+	if slot := plan.Map.Groups[0].Slots[0]; freeBytes[slot.Node] == 0 {
+		violation = fmt.Errorf("slot=%+v is still moving to a full node", slot)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -211,7 +211,12 @@ func (p *pool) canStartVoluntaryMove(group uint32, position int) bool {
 	if slots[position].Previous != clustermap.NoNode || position < clustermap.CandidateCount && hasMove(slots[:clustermap.CandidateCount]) {
 		return false
 	}
-	return p.isSilent[slots[position].Node] || !p.reservesSpareMachines(group)
+	return p.canUseSpareMachine(group, position)
+}
+
+// canUseSpareMachine reports false if the group's spare machines are reserved for the slots of other, silent nodes.
+func (p *pool) canUseSpareMachine(group uint32, position int) bool {
+	return p.isSilent[p.getSlots(group)[position].Node] || !p.reservesSpareMachines(group)
 }
 
 func hasMove(slots []clustermap.Slot) bool {
