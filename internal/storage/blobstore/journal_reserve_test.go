@@ -64,3 +64,14 @@ func TestS3JournalUsesHalfOfTheReserve(t *testing.T) {
 		})
 	}
 }
+
+// The stripes of watched videos take the space that was kept for them, but their replicas still count as awaiting one.
+func TestS3JournalIsAdmittedAfterFragmentsTookTheSpaceForDemotion(t *testing.T) {
+	harness := newMemoryHarness(t, func(options *blobstore.Options) {
+		options.FastLimitBytes, options.CapacityLimitBytes = 1<<20, 16<<20
+	})
+	harness.fillStore(blobstore.KindReplica)
+	storetest.PutRecords(t, harness, storetest.NewRecords(0, 40, blobstore.KindFragment, 100_000)...)
+	storetest.PutRecords(t, harness, newJournalReplica(0, 100_000)) // It exceeds the fast volume's reserve.
+	harness.expectSuccess(stageJournalReplica(harness, newJournalReplica(1, 100_000)))
+}

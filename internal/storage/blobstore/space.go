@@ -55,7 +55,7 @@ type freeSpace struct {
 	replicaBytes    int64 // unreservedBytes less the space that demotion needs
 	fragmentBytes   int64 // unreservedBytes plus a quarter of the reserve
 	grantedBytes    int64 // unreservedBytes plus three quarters, for a fragment that reserveArbiter has selected
-	// journalBytes is replicaBytes plus half of the reserve, for a replica of the S3 journal. An S3 delete frees
+	// journalBytes is unreservedBytes plus half of the reserve, for a replica of the S3 journal. An S3 delete frees
 	// nothing until its segment is stored.
 	journalBytes int64
 }
@@ -71,7 +71,7 @@ func divideSpace(totalBytes, availableBytes, demotionBytes int64) freeSpace {
 		replicaBytes:    unreservedBytes - demotionBytes,
 		fragmentBytes:   unreservedBytes + min(demotionBytes, reserveBytes/4),
 		grantedBytes:    unreservedBytes + min(demotionBytes, reserveBytes*3/4),
-		journalBytes:    unreservedBytes - demotionBytes + reserveBytes/2,
+		journalBytes:    unreservedBytes + reserveBytes/2,
 	}
 }
 

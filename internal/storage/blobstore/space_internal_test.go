@@ -15,10 +15,10 @@ func TestDivideSpace(t *testing.T) {
 		expected                      freeSpace
 	}{
 		{1600, 0, freeSpace{1500, 1500, 1500, 1500, 1550}},
-		{500, 20, freeSpace{400, 380, 420, 420, 430}},
-		{500, 400, freeSpace{400, 0, 425, 475, 50}},
-		{100, 400, freeSpace{0, -400, 25, 75, -350}},
-		{0, 400, freeSpace{-100, -500, -75, -25, -450}},
+		{500, 20, freeSpace{400, 380, 420, 420, 450}},
+		{500, 400, freeSpace{400, 0, 425, 475, 450}},
+		{100, 400, freeSpace{0, -400, 25, 75, 50}},
+		{0, 400, freeSpace{-100, -500, -75, -25, -50}},
 	} {
 		if actual := divideSpace(totalBytes, test.availableBytes, test.demotionBytes); actual != test.expected {
 			t.Errorf("%+v: actual=%+v", test, actual)
