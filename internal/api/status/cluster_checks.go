@@ -58,7 +58,7 @@ func detectUnreadableVideos(cluster *Cluster) Finding {
 	}
 	if !cluster.mayHaveHiddenRecords() {
 		finding.FirstStep = "Every node and disk answers, so no member has the missing records. " +
-			"Restore the videos with 'coralreel import', or find and delete them as the runbook 'Lost videos' describes."
+			"Restore the videos with 'coralreel import'. Read the runbook 'Lost videos' before you delete any."
 	} else if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = restoreHoldersStep
 	}
