@@ -167,8 +167,8 @@ func (cluster *Cluster) sumRecentRequests(region string) Requests {
 func explainFailureReason(reason string) (cause, firstStep string) {
 	switch reason {
 	case wire.StatusOverloaded.String():
-		return "the links between regions, the disks or the processors are saturated, so nodes refuse cold reads and uploads",
-			"Compare the traffic between regions with the links' capacity, then check disks and processors. Reduce the load, or add capacity."
+		return "the links between regions, the disks, the processors or http.max_connections are saturated, so nodes refuse cold reads and uploads",
+			"Compare the traffic between regions with the links' capacity, then check disks, processors and connections. Reduce the load, or add capacity."
 	case wire.StatusStalled.String(), wire.StatusDiskStalled.String():
 		return "the holders or their disks do not answer before the timeout",
 			"Check the links between regions for saturation or loss, and then the latency of the disks."
