@@ -29,12 +29,18 @@ type election struct {
 	firstObservedAt time.Time
 	lastObservedAt  time.Time
 	roundTrip       time.Duration
+	// expiryCount is the number of consecutive leases that have expired and been replaced, since the last renewal.
+	expiryCount int
 }
 
 // observeLease records a read of the head that took roundTrip.
 func (e *election) observeLease(current lease, roundTrip time.Duration, now time.Time) {
 	isFirst := e.lastObservedAt.IsZero()
 	if isFirst || current != e.observedLease {
+		hasExpired := e.observedLease.writerID != 0 && e.lastObservedAt.Sub(e.firstObservedAt) >= leaseDuration
+		if e.expiryCount++; !hasExpired || current.renewalCount != e.observedLease.renewalCount+1 {
+			e.expiryCount = 0
+		}
 		e.observedLease = current
 		e.firstObservedAt = now
 	}
@@ -57,6 +63,10 @@ func (e *election) shouldClaim(now time.Time) bool {
 		return e.lastObservedAt.Sub(e.firstObservedAt) >= leaseDuration+claimDelay
 	}
 }
+
+// hasOnlyCanceledClaims reports whether the previous winner never renewed its lease. A claim that waits for a synchronous
+// standby becomes visible when it is canceled, and so keeps the other gateways from meeting the stall themselves.
+func (e *election) hasOnlyCanceledClaims() bool { return e.expiryCount >= 2 }
 
 func (e *election) shouldResign(termDuration time.Duration) bool {
 	return e.roundTrip > maxWriterRoundTrip && termDuration >= remoteWriterTerm

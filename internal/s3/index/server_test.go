@@ -107,3 +107,18 @@ func TestGatewayLeavesAPrimaryWhoseCommitsHang(t *testing.T) {
 		return err == nil && f.CheckReadiness(t.Context()) == nil
 	})
 }
+
+func TestLateStallDoesNotReturnToTheFormerPrimary(t *testing.T) {
+	t.Parallel()
+	former, next := indextest.StartPostgreSQL(t), indextest.StartPostgreSQL(t)
+	database, err := sqldb.Open(former.GetURL("postgres") + "," + next.GetSocketDirectory() + "&connect_timeout=60")
+	requireSuccess(t, err)
+	defer database.Close()
+	_, err = database.Execute(t.Context(), "SELECT 1")
+	requireSuccess(t, err)
+	stalledHostIndex := sqldb.GetActiveHost(database)
+	for _, expected := range []bool{true, false} {
+		requireEqual(t, "isSwitched", sqldb.SwitchToOtherPrimary(t.Context(), database, stalledHostIndex), expected)
+		requireEqual(t, "usesFormerPrimary", sqldb.GetActiveHost(database) == stalledHostIndex, false)
+	}
+}

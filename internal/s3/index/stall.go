@@ -30,7 +30,7 @@ type commitStall struct {
 
 // watchCommit looks for another primary after each stallTimeout, until the returned function is called.
 func (x *Index) watchCommit(ctx context.Context) (stop func()) {
-	serverID := x.getHead().serverID
+	serverID, hostIndex := x.getHead().serverID, sqldb.GetActiveHost(x.database)
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
@@ -40,7 +40,7 @@ func (x *Index) watchCommit(ctx context.Context) (stop func()) {
 			x.goroutines.Go(func() {
 				searchContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallValidity)
 				defer cancel()
-				if sqldb.SwitchToOtherPrimary(searchContext, x.database) {
+				if sqldb.SwitchToOtherPrimary(searchContext, x.database, hostIndex) {
 					x.options.Logger.Warn("switched to another primary database", "error", errStalledCommits)
 				}
 			})
@@ -52,22 +52,14 @@ func (x *Index) watchCommit(ctx context.Context) (stop func()) {
 	}
 }
 
-// observeLostClaim detects the stall from the claims of other gateways. Such a claim becomes visible when it is canceled, and
-// so ends this gateway's claim before stallTimeout. But its sender has got an error, and never renews that lease.
-func (w *writer) observeLostClaim(previousLease lease) {
-	if w.lostLease.writerID != 0 && previousLease.writerID != 0 && previousLease.renewalCount == w.lostLease.renewalCount+1 {
-		w.lastStall.Store(&commitStall{w.getHead().serverID, time.Now()})
-	}
-	w.lostLease = previousLease
-}
-
 // CheckReadiness is CheckHealth, but also fails while the primary ends no commit. Reads then still succeed.
 func (x *Index) CheckReadiness(ctx context.Context) error {
 	if err := x.CheckHealth(ctx); err != nil {
 		return err
 	}
 	stall := x.lastStall.Load()
-	if stall != nil && stall.serverID == x.validation.Load().version.serverID && time.Since(stall.observedAt) < stallValidity {
+	hasOwnStall := stall != nil && stall.serverID == x.validation.Load().version.serverID && time.Since(stall.observedAt) < stallValidity
+	if hasOwnStall || x.getElection().hasOnlyCanceledClaims() {
 		return wrapUnavailable(errStalledCommits)
 	}
 	return nil

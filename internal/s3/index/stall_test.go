@@ -3,24 +3,32 @@ package index
 import (
 	"errors"
 	"testing"
+	"time"
 )
 
 func TestLeasesThatAreNeverRenewedFailReadiness(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("key", "text")
-		const otherWriterID = 2
-		// A winner's claim increments the count once, and so does each of its renewals.
-		for increment, isStalled := range map[int64]bool{1: true, 2: false} {
-			reader := f.openReader(f.openDatabase())
-			requireSuccess(t, reader.CheckReadiness(t.Context()))
-			w := newWriter(reader.Index)
-			for _, renewalCount := range []int64{10, 10 + increment} {
-				isElected, err := w.claimLease(t.Context(), lease{otherWriterID, renewalCount})
-				requireSuccess(t, err)
-				requireEqual(t, "isElected", isElected, false)
-			}
-			requireEqual(t, "isStalled", errors.Is(reader.CheckReadiness(t.Context()), errStalledCommits), isStalled)
+		reader := f.openReader(f.openDatabase())
+		requireSuccess(t, f.Close())
+		for _, step := range []struct {
+			leaseAge  time.Duration
+			isStalled bool
+		}{
+			{0, false},
+			{leaseDuration, false}, // The writer has died, and another claims the lease.
+			{leaseRenewalPeriod, false},
+			{readTimeout, false},
+			{readTimeout, true},
+			{readTimeout, true},
+			{leaseRenewalPeriod, false},
+		} {
+			time.Sleep(step.leaseAge)
+			requireSuccess(t, reader.pollHead(t.Context()))
+			_, err := reader.database.Execute(t.Context(), "UPDATE s3_head SET writer_id = 2, renewal_count = renewal_count + 1")
+			requireSuccess(t, errors.Join(err, reader.pollHead(t.Context())))
+			requireEqual(t, "isStalled", errors.Is(reader.CheckReadiness(t.Context()), errStalledCommits), step.isStalled)
 		}
 	})
 }

@@ -37,8 +37,6 @@ type writer struct {
 	appliedSequence atomic.Int64
 	termEndedAt     time.Time
 	uploads         batchUploads
-	// lostLease is the last lease that another process replaced before this one could.
-	lostLease lease
 }
 
 func newWriter(x *Index) *writer {
@@ -138,7 +136,6 @@ func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected
 		return writeHeadState(ctx, q, w.state)
 	})
 	if errors.Is(err, errFenced) {
-		w.observeLostClaim(previousLease)
 		return false, nil
 	}
 	return err == nil, err

@@ -108,15 +108,22 @@ func SwitchHost(database Database) bool {
 	return true
 }
 
-// SwitchToOtherPrimary is SwitchHost if another host of database accepts writes, and reports whether one does.
-// Otherwise the connections remain, so a silent host delays no read.
-func SwitchToOtherPrimary(ctx context.Context, database Database) bool {
+// GetActiveHost returns the argument of SwitchToOtherPrimary for a statement that starts now.
+func GetActiveHost(database Database) (hostIndex int64) {
+	if postgres, isPostgres := database.(postgresPool); isPostgres {
+		return postgres.connector.activeHostIndex.Load()
+	}
+	return noHostIndex
+}
+
+// SwitchToOtherPrimary is SwitchHost if database still uses activeHostIndex and another host accepts writes, and reports
+// whether it has switched. Otherwise the connections remain, so a silent host delays no read.
+func SwitchToOtherPrimary(ctx context.Context, database Database, activeHostIndex int64) bool {
 	postgres, isPostgres := database.(postgresPool)
 	if !isPostgres {
 		return false
 	}
 	c := postgres.connector
-	activeHostIndex := c.activeHostIndex.Load()
 	for offset := 1; offset < len(c.hosts) && activeHostIndex != noHostIndex; offset++ {
 		hostIndex := (activeHostIndex + int64(offset)) % int64(len(c.hosts))
 		if isPrimary(ctx, c.hosts[hostIndex]) {

@@ -6,7 +6,7 @@
 
 **Fix.** The mark has 1 s. The manual promises 10 s again.
 
-**Result.** Three gateways on three servers, with 80 ms between regions, each got four writes a second. The table has the seconds from the promotion until every gateway had acknowledged one, in single runs.
+**Result.** Three gateways on three servers, with 80 ms between the nodes' regions and [none to the database](distant-writer-slows-failover.md), each got four writes a second. The table has the seconds from the promotion until every gateway had acknowledged one, in single runs.
 
 | The old primary | Release 0.5.0 | Before the fix | After it |
 | --- | --- | --- | --- |
