@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,13 +29,13 @@ import (
 // Each read starts its node's silence, which only the next health check ends.
 func TestHAProxyRepeatsNoOverlappingSlowReads(t *testing.T) {
 	t.Parallel()
-	checkSlowReadsAreSentOnce(t, func(string, http.ResponseWriter) {})
+	checkSlowReadsAreSentOnce(t, proxySite.withMockRoutes, func(string, http.ResponseWriter) {})
 }
 
 // Each health check of the other region is a silence of one round trip.
 func TestHAProxyRepeatsNoSlowReadInADistantRegion(t *testing.T) {
 	t.Parallel()
-	checkSlowReadsAreSentOnce(t, func(nodeName string, writer http.ResponseWriter) {
+	checkSlowReadsAreSentOnce(t, proxySite.withMockRoutes, func(nodeName string, writer http.ResponseWriter) {
 		if strings.HasPrefix(nodeName, "east") {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {
@@ -43,18 +44,51 @@ func TestHAProxyRepeatsNoSlowReadInADistantRegion(t *testing.T) {
 	})
 }
 
-func checkSlowReadsAreSentOnce(t *testing.T, serveCheck func(nodeName string, writer http.ResponseWriter)) {
+// A healthy node of the proxy's region is silent for 520 ms here: the check interval of 300 ms, and one round trip.
+func TestHAProxyRepeatsNoSlowReadWithoutARouteIfChecksAreSlow(t *testing.T) {
+	t.Parallel()
+	omitRoutes := func(site proxySite) proxySite { return site }
+	checkSlowReadsAreSentOnce(t, omitRoutes, func(string, http.ResponseWriter) { time.Sleep(220 * time.Millisecond) })
+}
+
+// A read with a route begins its node's silence, which lasts up to 700 ms here. The test sends reads until one is repeated.
+func TestHAProxyRepeatsNoSlowReadWithARouteIfChecksAreSlow(t *testing.T) {
+	t.Parallel()
+	var receivedQueries sync.Map
+	var repeatedCount atomic.Int64
+	proxy := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != mockVideoPath {
+			time.Sleep(400 * time.Millisecond)
+			return
+		}
+		if _, isRepeated := receivedQueries.LoadOrStore(request.URL.RawQuery, true); isRepeated {
+			repeatedCount.Add(1)
+		}
+		<-t.Context().Done()
+	}).withMockRoutes().startObservedProxy(proxySite.startPlainHAProxy)
+	var violation error
+	for index := 0; index < 600 && violation == nil; index++ {
+		go fetchBody(fmt.Sprintf("%s%s?index=%d", proxy.url, mockVideoPath, index)) //nolint:errcheck // No read is answered before the test ends.
+		time.Sleep(50 * time.Millisecond)
+		if count := repeatedCount.Load(); count > 0 {
+			violation = fmt.Errorf("repeatedCount=%d readCount=%d", count, index+1)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func checkSlowReadsAreSentOnce(t *testing.T, configureRoutes func(proxySite) proxySite, serveCheck func(nodeName string, writer http.ResponseWriter)) {
 	const readCount = 50
 	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
 		var receivedCount atomic.Int64
-		proxy := site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		proxy := configureRoutes(site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == mockVideoPath {
 				receivedCount.Add(1)
 				wait.Sleep(request.Context(), 1500*time.Millisecond)
 			} else {
 				serveCheck(nodeName, writer)
 			}
-		}).withMockRoutes().startObservedProxy(proxySite.startPlainHAProxy)
+		})).startObservedProxy(proxySite.startPlainHAProxy)
 		var reads errgroup.Group
 		for range readCount {
 			reads.Go(func() error {
