@@ -28,14 +28,14 @@ type DiskStore struct {
 	buffers    buffer.Pool
 	workers    workers.Pool
 
-	volumes     atomic.Pointer[volumeSet]
-	joining     atomic.Pointer[attachment] // nil unless a volume is being reconciled with volumes
-	joinMutex   sync.Mutex                 // held while joining is set
-	overfullSet atomic.Pointer[volumeSet]  // see CanStoreFragments
-	locks       *videoLocks
-	state       nodeState
-	fileValues  fileValueTable
-	reserve     reserveArbiter
+	volumes    atomic.Pointer[volumeSet]
+	joining    atomic.Pointer[attachment]    // nil unless a volume is being reconciled with volumes
+	joinMutex  sync.Mutex                    // held while joining is set
+	overfull   atomic.Pointer[overfullState] // see CanStoreFragments
+	locks      *videoLocks
+	state      nodeState
+	fileValues fileValueTable
+	reserve    reserveArbiter
 
 	reclamationTimedOutAt atomic.Pointer[time.Time] // see retryTombstones
 

@@ -61,6 +61,9 @@ func (segment *segmentState) isCheaperToCompact() bool {
 // eraseDeadRecords unlinks dead blobs, and erases the segments that have had a dead payload since diedBefore.
 func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (err error) {
 	blobs := volume.index.listDeadBlobs()
+	if len(blobs) > 0 && volume.index.hasUnloggedDrops() {
+		_ = volume.markFiles(identityFileName) // Only findLostBlobs needs this mark, so its failure must not keep the space.
+	}
 	for _, dead := range blobs {
 		err = errors.Join(err, volume.files.removeFile(fileName{number: dead.blob, isBlob: true}))
 	}

@@ -95,10 +95,14 @@ func (volume *volume) markBeforeErasure(number uint32) error {
 
 // markSegment durably makes the next start verify a segment.
 func (volume *volume) markSegment(number uint32) error {
+	return volume.markFiles(identityFileName, fileName{number: number}.String())
+}
+
+func (volume *volume) markFiles(names ...string) error {
 	marks := &volume.marks
 	marks.mutex.Lock()
 	defer marks.mutex.Unlock()
-	for _, name := range []string{identityFileName, fileName{number: number}.String()} {
+	for _, name := range names {
 		if marks.isDurable[name] {
 			continue
 		}

@@ -3,6 +3,7 @@ package blobstore
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 const (
@@ -113,4 +114,19 @@ func (store *DiskStore) AssumeCopyOnWrite() (err error) {
 		err = errors.Join(err, volume.restoreBallast())
 	}
 	return err
+}
+
+// EraseDeadRecords runs the first step of reclamation, which writes no checkpoint. Maintenance must be stopped.
+func (store *DiskStore) EraseDeadRecords() (err error) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		err = errors.Join(err, store.eraseDeadRecords(volume, time.Now()))
+	}
+	return err
+}
+
+// ClearErasureMarks clears the marks that a round of reclamation would clear. Maintenance must be stopped.
+func (store *DiskStore) ClearErasureMarks() {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		volume.clearErasureMarks()
+	}
 }

@@ -93,24 +93,3 @@ func (store *DiskStore) joinAfterMount(volumeIndex int) {
 		store.joinVolume(store.startOpening(volumeIndex, nil))
 	}
 }
-
-// CanStoreFragments reports whether the node can hold its slots: a capacity volume is neither failed nor stalled, and
-// the records of a failed one have not filled the others. The latter stays so until a volume joins, because the slots
-// that leave would otherwise free the space for their own return.
-func (store *DiskStore) CanStoreFragments() bool {
-	set := store.volumes.Load()
-	hasFailure, isResponsive, isFull := false, false, true
-	for _, volume := range set.volumes[set.fastCount:] {
-		if !volume.isHealthy() {
-			hasFailure = true
-			continue
-		}
-		isResponsive = isResponsive || volume.checkWritable() == nil
-		isFull = isFull && volume.index.getUsage().liveBytes > volume.space.limitBytes.Load()*3/4 &&
-			set.measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes.Load())
-	}
-	if hasFailure && isFull {
-		store.overfullSet.Store(set)
-	}
-	return isResponsive && store.overfullSet.Load() != set
-}

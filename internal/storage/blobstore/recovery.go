@@ -23,6 +23,10 @@ type recovery struct {
 	indexErr error
 	// hasLostRecords reports acknowledged records of unknown keys, possibly tombstones, that are gone.
 	hasLostRecords bool
+	// missingSegmentCount is the number of absent segments that the replay needed.
+	missingSegmentCount int
+	// lostBlobIDs are the videos whose acknowledged replica has no blob file.
+	lostBlobIDs []videoid.ID
 	// suspectIDs are the videos whose removal from other volumes a crash may have interrupted.
 	suspectIDs []videoid.ID
 }
@@ -155,12 +159,16 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 		return result, err
 	}
 	replay := volume.newReplayer(latest, blobs)
+	if !isRebuild && latest.RebuildEnd == (position{}) {
+		replay.isBlobMissing = map[videoid.ID]bool{}
+	}
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
 	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
 	replay.compareWithDocuments()
+	replay.missingSegmentCount = replay.countMissingSegments(segments)
 	volume.auditSegments(segments)
 	tombstoneCount := volume.index.getUsage().RecordCounts[KindTombstone]
 	if err := replay.verifyMarkedSegments(segments); err != nil {
@@ -168,6 +176,7 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	}
 	// The replay has not found the copy of a relocated tombstone.
 	replay.hasLostRecords = replay.hasLostRecords || volume.index.getUsage().RecordCounts[KindTombstone] < tombstoneCount+replay.inPlaceCount
+	replay.findLostBlobs()
 	if err := volume.dropReplicasWithoutBlob(blobs); err != nil {
 		return result, err
 	}
@@ -223,6 +232,8 @@ type replayer struct {
 	pending []scannedRecord
 	// inPlaceCount is the number of tombstones that recoverTombstoneInPlace has added.
 	inPlaceCount int64
+	// isBlobMissing is filled by trackBlob. It is nil in a rebuild, which also meets link records whose removal only the old index had.
+	isBlobMissing map[videoid.ID]bool
 }
 
 type scannedRecord struct {
@@ -302,6 +313,7 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 	if volume.isStoreClosed.Load() {
 		return errClosed
 	}
+	replayer.trackBlob(record)
 	if isIntact, err := replayer.isRecordIntact(records, record, at); err != nil || !isIntact {
 		return err
 	}
@@ -359,6 +371,7 @@ func (replayer *replayer) writeIntermediateCheckpoint(records *scanner, scannedE
 	volume := replayer.volume
 	// Later replays start after the checkpoint and cannot find suspectIDs again, so reconciliation must scan every video.
 	replayer.suspectIDs = nil
+	replayer.isBlobMissing = nil // It would grow without bound.
 	volume.index.requestReconciliation()
 	// Nor can they find a loss again. Without its state file, the volume does not pass for intact after a crash.
 	replayer.checkSkippedBytes(records)

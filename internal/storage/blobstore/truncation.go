@@ -77,6 +77,17 @@ func (replayer *replayer) checkRecordedEnds(scannedEnd position) {
 	}
 }
 
+// countMissingSegments returns the number of segments with a recorded end after replayer.start that are not in segments.
+func (replayer *replayer) countMissingSegments(segments []uint32) int {
+	missing := map[uint32]bool{}
+	for _, end := range slices.Concat(replayer.listRecordedTailEnds(), replayer.latest.SegmentEnds) {
+		if _, isPresent := slices.BinarySearch(segments, end.Segment); !isPresent && replayer.start.isBefore(end) {
+			missing[end.Segment] = true
+		}
+	}
+	return len(missing)
+}
+
 // checkSkippedBytes detects lost records among the bytes that records has skipped so far.
 func (replayer *replayer) checkSkippedBytes(records *scanner) {
 	if records.hasLostRecords || records.hasBadSector {
