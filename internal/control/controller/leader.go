@@ -125,7 +125,9 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 		return int(node) >= len(current.Nodes) || !current.Nodes[node].IsUnregistered
 	})
 	if len(diskIDs) > 0 {
-		plan, err := placement.PlanChange(current, round.addObservations(current, placement.Change{DiskIDs: diskIDs}))
+		change := round.addObservations(current, placement.Change{DiskIDs: diskIDs})
+		change.MassFailureRegions = nil // A registration completes an operator's change, which no mass failure restricts.
+		plan, err := placement.PlanChange(current, change)
 		if err == nil {
 			l.logger.Info("registering added nodes", "node_count", len(diskIDs), "move_count", len(plan.Moves))
 		}

@@ -30,6 +30,7 @@ func TestPlanShowsTheMovesThatTheRegistrationStarts(t *testing.T) {
 		t.Fatalf("hasNextMap=%t err=%v before the node's first heartbeat", next != nil, err)
 	}
 	round.responsive.Add(node)
+	round.verdict.MassFailureRegions = []string{"west"} // The status would show a finished growth if that delayed every move.
 	// The second entry is of a newer map than the leader's.
 	round.replies = map[string]pollReply{"east-controller": {DiskIDs: map[clustermap.NodeIndex]uint64{node: 7, node + 1: 8}}}
 	registered, err := l.planNextMap(added, round)

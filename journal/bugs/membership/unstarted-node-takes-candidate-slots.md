@@ -19,10 +19,12 @@ An earlier attempt also delayed the moves, and was reverted for three side effec
 | `cluster add` did not show how much would move | The plan keeps the undone moves, and counts them as later ones |
 | The status had no moves for a moment after the node's start | It counts the slots that unregistered nodes lack, and one map both registers and moves |
 
-**Cost.** Moves begin about a second after a node's start, need the controllers' quorum then, and wait while a region has a mass failure. The plan of an addition has `move_count` 0. Reads are unchanged.
+**Cost.** Moves begin about a second after a node's start, and need the controllers' quorum then. The plan of an addition has `move_count` 0. Reads are unchanged.
 
 **Tests.** `TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts`, `TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts`, `TestDemotionSucceedsBeforeAddedNodesStart`,
 `TestPlanShowsTheMovesThatTheRegistrationStarts`, and those of `placement/withheld_test.go`.
+
+At first a registration started no move during a mass failure, so an independent test saw a growth in an outage reported as finished. It now plans as the operator's change did.
 
 ## New groups
 
