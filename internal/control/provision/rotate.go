@@ -17,8 +17,7 @@ import (
 // rotationMarkerName is a file of the output directory. It exists while a process directory may lag behind the authority.
 const rotationMarkerName = ".rotation-incomplete"
 
-var errEarlierRotationCompleted = errors.New("an earlier `coralreel secrets` command did not finish, so this one has only renewed every " +
-	"process directory: distribute those, and repeat a command only if its change is missing from the authority")
+var errStepSkipped = errors.New("this step was NOT applied, because an earlier `coralreel secrets` command did not finish")
 
 // RotateSecrets applies step to the authority of outputDirectory, and then reissues the credentials
 // in the directory of every process. A nil step only reissues them. It returns the credentials directories.
@@ -49,14 +48,16 @@ func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) 
 	for _, process := range issued {
 		group.Go(func() error { return authority.IssueCredentials(process.Name, process.Directory) })
 	}
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); err == nil {
+		err = os.Remove(markerPath)
+	}
+	switch isSkipped := step != nil && wasInterrupted; {
+	case isSkipped && err != nil:
+		return nil, fmt.Errorf("%w; run `coralreel secrets renew` once this error is resolved, and then repeat the step: %w", errStepSkipped, err)
+	case isSkipped:
+		return nil, fmt.Errorf("%w. Every process directory is now renewed: distribute those, and repeat each step whose change is missing from the authority", errStepSkipped)
+	case err != nil:
 		return nil, fmt.Errorf("the authority is up to date, but not every process directory; `coralreel secrets renew` completes them: %w", err)
-	}
-	if err := os.Remove(markerPath); err != nil {
-		return nil, err
-	}
-	if step != nil && wasInterrupted {
-		return nil, errEarlierRotationCompleted
 	}
 	return issued, nil
 }

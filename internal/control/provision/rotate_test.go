@@ -93,8 +93,8 @@ func TestRepetitionCompletesAnInterruptedRevocation(t *testing.T) {
 	})
 	interrupted.Wait()
 
-	if _, err := RotateSecrets(outputDirectory, revokeToken); !errors.Is(err, errEarlierRotationCompleted) {
-		t.Errorf("error=%v expected=%v", err, errEarlierRotationCompleted)
+	if _, err := RotateSecrets(outputDirectory, revokeToken); !errors.Is(err, errStepSkipped) {
+		t.Errorf("error=%v expected=%v", err, errStepSkipped)
 	}
 	for _, process := range issued {
 		if credentials, err := secrets.LoadCredentials(process.Directory); err != nil || credentials.IsAdminToken(token) {
@@ -102,9 +102,26 @@ func TestRepetitionCompletesAnInterruptedRevocation(t *testing.T) {
 		}
 	}
 	// Neither that call nor a refused step affects the next one.
-	if _, err := RotateSecrets(outputDirectory, revokeToken); err == nil || errors.Is(err, errEarlierRotationCompleted) {
+	if _, err := RotateSecrets(outputDirectory, revokeToken); err == nil || errors.Is(err, errStepSkipped) {
 		t.Errorf("error=%v, expected an unknown name", err)
 	}
 	_, err = RotateSecrets(outputDirectory, (*secrets.Authority).AddTokens)
 	testsupport.RequireSuccess(t, err)
+}
+
+func TestStepAfterAFailedOneSaysThatItWasSkipped(t *testing.T) {
+	topology, err := parseTopology(t, ExampleTopology)
+	testsupport.RequireSuccess(t, err)
+	outputDirectory := t.TempDir()
+	_, err = CreateCluster(topology, outputDirectory, "")
+	testsupport.RequireSuccess(t, err)
+	path := filepath.Join(GetNodeDirectory(outputDirectory, topology.Regions[0].Nodes[0].Host), credentialsDirectoryName)
+	testsupport.RequireSuccess(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
+	for _, expectsSkip := range []bool{false, true} {
+		isApplied := false
+		_, err := RotateSecrets(outputDirectory, func(*secrets.Authority) error { isApplied = true; return nil })
+		if err == nil || isApplied == expectsSkip || errors.Is(err, errStepSkipped) != expectsSkip {
+			t.Errorf("expectsSkip=%t isApplied=%t error=%v", expectsSkip, isApplied, err)
+		}
+	}
 }

@@ -6,6 +6,8 @@
 
 **Fix.** A marker file exists during each step. A command that finds it rewrites every directory, applies no step, and fails with that explanation.
 
+**What failed.** If a directory was still unwritable, the first fix skipped the step, but said that the authority was up to date. A test of the fix found that.
+
 **Cost.** If the interruption preceded the change of the authority, the operator has to run the command a third time.
 
-**Test.** `TestRepetitionCompletesAnInterruptedRevocation`.
+**Tests.** `TestRepetitionCompletesAnInterruptedRevocation`, `TestStepAfterAFailedOneSaysThatItWasSkipped`.
