@@ -12,18 +12,23 @@ var errEarlierSchema = errors.New("the database has the schema of an earlier rel
 	"of this release, which migrates it, or run `coralreel-s3 rebuild --replace`")
 
 var errSchema1Discards = errors.New("only this database records what `rebuild --until` of an earlier release has discarded: " +
-	"start a gateway, which migrates it, or pass --until again")
+	"run a gateway until it has migrated it and accepted a write, or pass --until again")
 
-// requireNoSchema1Discards keeps a rebuild from replaying the batches that a database of schema 1 has discarded.
-// It accepts a damaged database, for which a rebuild is the only remedy.
-func (s *storage) requireNoSchema1Discards(ctx context.Context) error {
-	var encodedState []byte
-	var state headState
-	_, stateErr := sqldb.QueryRow(ctx, s.database, "SELECT state FROM s3_head", nil, &encodedState)
-	registeredSequence, sequenceErr := readLastRegisteredSequence(ctx, s.database)
-	isReadable := errors.Join(stateErr, sequenceErr, decodeValue(encodedState, &state)) == nil
-	if isReadable && len(state.listSchema1Discards(registeredSequence)) > 0 {
-		return errSchema1Discards
+// requireNoSchema1Discards keeps a rebuild from replaying the batches that schema 1 has discarded, until the takeover after
+// the migration has recorded them. previous and previousErr are the result of readVerifiedHead. It accepts a damaged
+// database, for which a rebuild is the only remedy.
+func (s *storage) requireNoSchema1Discards(ctx context.Context, previous head, previousErr error) error {
+	state, stateErr := previous.headState, previousErr
+	if errors.Is(previousErr, errEarlierSchema) {
+		var encodedState []byte
+		_, err := sqldb.QueryRow(ctx, s.database, "SELECT state FROM s3_head", nil, &encodedState)
+		stateErr = errors.Join(err, decodeValue(encodedState, &state))
+	}
+	if stateErr == nil && state.Lineage.Term == 0 {
+		registeredSequence, err := readLastRegisteredSequence(ctx, s.database)
+		if err == nil && len(state.listSchema1Discards(registeredSequence)) > 0 {
+			return errSchema1Discards
+		}
 	}
 	return nil
 }

@@ -101,6 +101,8 @@ func testSchema1DiscardedSegments(t testing.TB, s *schema1Index) {
 	_, err = Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
 	requireError(t, err, errSchema1Discards)
 	requireSuccess(t, s.migrateSchema(t.Context()))
+	_, err = Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
+	requireError(t, err, errSchema1Discards)
 	commandOptions := s.options
 	commandOptions.IsGateway = false
 	requireEqual(t, "problems before the takeover", s.fixture.openProcess(commandOptions).runCheck(CheckOptions{}).Problems, []string{})

@@ -52,8 +52,8 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 			return RebuildReport{}, err
 		}
 	}
-	if errors.Is(previousErr, errEarlierSchema) && !options.hasLimit() && options.KeptBranch == "" {
-		if err := s.requireNoSchema1Discards(ctx); err != nil {
+	if !options.hasLimit() && options.KeptBranch == "" {
+		if err := s.requireNoSchema1Discards(ctx, previous, previousErr); err != nil {
 			return RebuildReport{}, err
 		}
 	}
