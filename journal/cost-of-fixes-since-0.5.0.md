@@ -47,6 +47,17 @@ It used `WARM_UP=20s DURATION=15s`, with a node killed. No hot read, cold read o
 
 The latencies do not differ. The CPU time is 2% above that of the two quiet runs of 0.5.0; the host withheld time from its third. The nodes' own CPU time per read was not recorded.
 
+The run with 30 nodes was repeated at commit `a2e4e3e1`, which includes the S3 journal's use of the reserve, the client's health checks during uploads, and the median service time of disks. No request failed.
+
+| | 0.5.0 | Fixed |
+| --- | --- | --- |
+| Hot p99 | 8.2 to 8.8 ms | 8.7 to 9.5 ms |
+| Cold p99 | 137 to 141 ms | 139 to 143 ms |
+| Upload p99 | 197 to 199 ms | 199 to 205 ms |
+| The nodes' CPU time per read | 59.5, 60.9 and 63.0 µs | 62.5, 65.6 and 67.8 µs |
+
+The median CPU time per read is 8% higher, although the ranges overlap, and the host withheld time from five of the six runs. The changes of HAProxy's rules were not measured.
+
 ## Real-size views in an overload, and hard disks
 
 These ran side by side on separate cores, at commit `2b8f65f3`. The host withheld much time from the first run of 0.5.0, which is the worst figure in most of its cells.

@@ -29,6 +29,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The start of a view had no deadline if its first chunk was cached](reads/cached-start-had-no-deadline.md)
 - [A node under a CPU quota refused no large view](reads/cpu-quota-refused-nothing.md)
 - [A failed reload emptied the replica table](reads/emptied-replica-table.md)
+- [A disk that turns slow reports no backlog for seconds (open)](reads/fast-reads-hide-a-slow-disk.md)
 - [A fetch that outlasted the deletion log served and cached a deleted video](reads/fetch-outlasted-deletion-log.md)
 - [One stall in a disk's first reads refused later views](reads/first-read-stall-refused-views.md)
 - [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
@@ -45,6 +46,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A panic in a fetch ended the node](reads/panic-in-fetch-ended-node.md)
 - [A recovered panic would have blocked a chunk until a restart](reads/panic-leaked-flight-and-window.md)
 - [A small cold read waited for a resolver that had just missed its vote](reads/paused-arbiter-was-elected.md)
+- [A rebuild never asked the previous holder of a moving slot](reads/previous-holder-was-never-asked.md)
 - [One short pause made many later ranges fetch a spare remote shard](reads/recovered-holder-was-hedged.md)
 - [On a full link, a hedge admitted the views that their resolver had refused](reads/refused-start-admitted-by-hedge.md)
 - [A returning region fetched a video twice](reads/returning-region-fetches-twice.md)
@@ -60,6 +62,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [New requests waited for a resolver that was already suspect](reads/suspect-resolver-delayed-reads.md)
 - [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](reads/unreadable-video-confirmed.md)
 - [A viral video whose start was cached queued behind cold reads](reads/viral-slices-behind-cold-reads.md)
+- [A node whose host withholds its cores serves late, and refuses reads](reads/withheld-cores.md)
 
 ## The HTTP servers
 
@@ -68,6 +71,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [curl repeated an upload whose connection was closed](http/closed-upload-was-resent.md)
 - [Waiting cold reads kept hot reads out](http/cold-reads-held-every-connection.md)
 - [Declarations of a whole or a partial body](http/declared-upload-parts.md)
+- [A delete ignored `If-Match`](http/delete-ignored-preconditions.md)
 - [A dropped digest trailer was not missed](http/dropped-digest-trailer.md)
 - [A half-close ended an upload or a later slice that waited](http/half-close-refuses-waiting-upload.md)
 - [A half-close truncated an admitted view](http/half-close-truncated-view.md)
@@ -198,6 +202,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
 - [Deletes were refused on a disk without a free page](storage/deletes-needed-a-free-page.md)
 - [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
+- [A node kept its slots with one capacity disk failed and the other full](storage/failed-disk-beside-full-disk.md)
 - [A full disk of small videos stayed full after their deletion](storage/full-disk-never-reclaimed.md)
 - [Deletes of small videos used up the reserve, and were then refused](storage/full-disk-refused-deletes.md)
 - [A grown file system stayed full, and a late disk stayed failed](storage/grown-or-late-disk.md)
@@ -208,6 +213,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A disk that had hung at a start took one fsync per 512 videos to return](storage/late-join-committed-each-step.md)
 - [After a crash, a hard disk stayed out of service for one seek per video](storage/late-join-reads-library.md)
 - [A loss during the start was not reported](storage/loss-during-start-dropped.md)
+- [A node that started without its blob files reported nothing](storage/missing-files-at-start-unreported.md)
 - [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)
 - [One disk at two paths erased itself](storage/one-disk-at-two-paths.md)
 - [Reclamation fell behind writes](storage/reclamation-fell-behind-writes.md)
@@ -264,6 +270,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A small growth step left the old nodes full](membership/growth-left-new-nodes-empty.md)
 - [The nodes of other cells kept writing to a replaced machine](membership/idle-connection-led-to-former-process.md)
 - [Lost nodes could not be removed after a loss beyond the fault budget](membership/lost-nodes-could-not-be-removed.md)
+- [A lost video kept moves pending, and every listing failing](membership/lost-video-held-moves.md)
 - [Full disks kept a node from following the map](membership/map-on-full-disks.md)
 - [A cell's merge was accepted although it could not fit](membership/merge-check-undercounted-space.md)
 - [A move ended before its new holder had saved its state](membership/move-ended-with-unsaved-state.md)
@@ -271,6 +278,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A moved process kept answering at its former address](membership/moved-process-kept-connections.md)
 - [A changed move made healthy holders withhold their fragments](membership/moving-slots-stopped-serving.md)
 - [One dead machine blocked new groups in a cluster of replaced nodes](membership/new-groups-after-replacements.md)
+- [A region with an outdated DNS entry counted a former process (open)](membership/outdated-dns-led-to-former-process.md)
 - [A node's dial of its own address decided its fence](membership/own-dial-decided-the-fence.md)
 - [A rebuilt region gave a cell too little capacity](membership/rebuilt-region-undersized-cell.md)
 - [Moving a region failed with cells of unequal size](membership/region-move-starved-small-cell.md)
@@ -285,7 +293,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Slots did not return to a node whose disk had recovered](membership/slots-did-not-return.md)
 - [Rebalancing took over 100 plans](membership/slow-rebalancing.md)
 - [Growth and the Dead region runbook did not work as written](membership/small-cluster-growth-formed-no-cell.md)
-- [With a region down, writes fail until an added node runs (open)](membership/unstarted-node-takes-candidate-slots.md)
+- [Two repairs to full receivers waited for each other](membership/two-full-receivers-waited-for-each-other.md)
+- [An added node that had not started counted as a failed machine](membership/unstarted-node-takes-candidate-slots.md)
 
 ## Controllers
 
@@ -314,11 +323,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Status and the dashboard
 
 - [`explain` called a connected node isolated](status/connected-node-explained-as-isolated.md)
+- [A region at its connection limit was `HEALTHY`](status/connection-refusals-were-not-failures.md)
 - [`status` had no finding for a controller that stalled in an election](status/controller-stall-in-election.md)
 - ["Hottest videos" showed the policy's average](status/current-view-rate.md)
 - [The dashboard showed six misleading states](status/dashboard-misleading-states.md)
 - [The dashboard named wrong causes](status/dashboard-wrong-causes.md)
 - [Wrong statements of the dashboard](status/dashboard-wrong-statements.md)
+- [`status` was `HEALTHY` with the disks of two controllers dead](status/dead-controller-disks-were-hidden.md)
+- [A reproduction of a false `DEGRADED` killed a node that still had slots (no bug)](status/degraded-during-unfinished-drain.md)
 - [A disk that was slow only at writing had no finding](status/disk-slow-at-writing.md)
 - [One failed write counted as a dead disk](status/failed-write-counted-as-dead-disk.md)
 - [Durable videos counted as at risk](status/false-at-risk.md)
@@ -359,11 +371,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A failed S3 upload made an export fail, although collection was paused](export/failed-upload-failed-an-export.md)
 - [An import filled only the first cell](export/import-filled-one-cell.md)
 - [An import failed while a node was down](export/import-needed-active-machines.md)
+- [An import beside an export succeeded without restorable S3 names](export/import-overlapped-an-export.md)
 - [`import` reported an unreadable video as already present](export/import-skips-latent-damage.md)
 - [An interrupted export destroyed the S3 names of the earlier one](export/interrupted-export-lost-s3-names.md)
 - [An isolated node with an old map ended a listing](export/isolated-node-ended-listing.md)
 - [A listing failed when a slot moved](export/listing-failed-at-map-change.md)
 - [Open: a refused import can leave its video at risk](export/refused-import-stays-at-risk.md)
+- [An export kept a deleted video if `deleted/` was removed meanwhile](export/removed-directory-kept-deleted-video.md)
 - [A retried or resumed import skipped its demotion](export/retried-import-stayed-hot.md)
 - [One stray file stopped an import](export/stray-file-stopped-import.md)
 - [Any 503 passed for the same cluster key](export/unavailable-passed-for-same-key.md)
@@ -380,23 +394,30 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [One hung node blocked a whole Go client](clients/client-http2.md)
 - [`Client.List` kept its first admin URLs](clients/client-list-endpoints.md)
 - [`upload` and `download` used other files than those named](clients/command-line-paths.md)
+- [Four commands' faults with streams and signals](clients/commands-mishandled-their-streams.md)
 - [Commands refused or misread ordinary input](clients/commands-misread-ordinary-input.md)
+- [A full resume file lost the IDs of stored videos](clients/full-resume-file-lost-ids.md)
 - [A hangup lost the IDs of uploads in progress](clients/hangup-duplicated-uploads.md)
 - [A source whose `Seek` does nothing uploaded a suffix](clients/inert-seek.md)
 - [Ctrl-C on a pipeline stored a truncated video](clients/interrupted-pipeline.md)
+- [A listing failed while uploads filled the links](clients/listing-failed-on-full-link.md)
 - [A listing ignored a load balancer beside a node's URL](clients/listing-ignored-load-balancer.md)
 - [The client took a token in a video's URL for a second ID](clients/query-token-counted-as-id.md)
 - [`upload --resume` trusted its file](clients/resume-verification.md)
 - [`delete` ignored further IDs in one argument](clients/several-ids-in-one-argument.md)
 - [A silent download failed only after 11 minutes](clients/silent-download-waited-eleven-minutes.md)
 - [`Stat` failed during the conversion to TLS](clients/stat-failed-on-other-scheme.md)
+- [`demote` and `promote` stayed with a stopped node](clients/tier-commands-lacked-failover.md)
 - [A drain made the client repeat its uploads](clients/upload-check-on-another-node.md)
 
 ## nginx and HAProxy
 
 - [A reload that could not bind a listener stopped HAProxy](proxies/failed-reload-stopped-haproxy.md)
+- [Two HAProxies with `reload.conf` shared their files](proxies/haproxies-shared-a-socket.md)
+- [The manual omitted what the socket of HAProxy's checks needs](proxies/haproxy-check-socket-unreachable.md)
 - [HAProxy's health checks of 800 nodes](proxies/haproxy-checks-of-a-large-region.md)
 - [A full HAProxy ended every transfer on healthy S3 gateways](proxies/haproxy-ended-transfers-at-its-file-limit.md)
+- [HAProxy held reads on a node that hung during a health check](proxies/haproxy-forgot-an-unanswered-check.md)
 - [HAProxy held deletes on a hung node](proxies/haproxy-held-deletes-on-hung-node.md)
 - [HAProxy held uploads on a hung node](proxies/haproxy-held-uploads-on-hung-node.md)
 - [HAProxy holds a write on a hung S3 gateway for 10 minutes (open)](proxies/haproxy-held-writes-on-hung-gateway.md)
@@ -406,6 +427,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Behind HAProxy, a verification outlives its client](proxies/haproxy-keeps-abandoned-verification.md)
 - [HAProxy kept an abandoned verification in an isolated region](proxies/haproxy-kept-verification-in-isolated-region.md)
 - [HAProxy repeated slow reads in a distant region](proxies/haproxy-repeated-distant-slow-reads.md)
+- [HAProxy repeated slow reads between the slow checks of its own region](proxies/haproxy-repeated-reads-between-slow-checks.md)
 - [HAProxy repeated slow reads of nodes that answered everything](proxies/haproxy-repeated-slow-reads.md)
 - [HAProxy took a time from another thread for a silence of 24 days](proxies/haproxy-took-future-time-for-silence.md)
 - [An HAProxy that lacks cores forwards the reads that their clients have abandoned (open)](proxies/haproxy-without-cores-forwards-abandoned-reads.md)
@@ -430,13 +452,16 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A reload of a proxy truncates paused reads](proxies/reload-truncates-paused-reads.md)
 - [The runbooks let an isolated region refill nginx's cache after a takedown](proxies/takedown-behind-isolated-nginx.md)
 - [The upgrade test had lost three checks](proxies/upgrade-test-lost-checks.md)
+- [After its start, HAProxy sends uploads to nodes that it has not checked](proxies/upload-before-first-check.md)
 
 ## The S3 gateway
 
 - [Commands of `coralreel-s3` succeeded without their effect](s3/commands-misread-their-input.md)
+- [Two rotations of a read key at once lost one](s3/concurrent-rotations-lost-a-read-key.md)
 - [A conditional upload in parts replaced the object](s3/conditions-were-dropped.md)
 - [Connections ended the gateway, got no answer, or delayed its exit](s3/connections-at-the-limits.md)
 - [A copy without conditions got `409` while its source was overwritten](s3/copy-conflicted-with-overwrites.md)
+- [A copy ignored a list of ETags](s3/copy-ignored-etag-list.md)
 - [A key that `DeleteObjects` denied had no audit line](s3/denied-key-of-a-batch-not-audited.md)
 - [The database's password appeared in an error and in a file name](s3/errors-and-file-names-had-passwords.md)
 - [A form stored another field as the object](s3/form-stored-another-field.md)
@@ -468,6 +493,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A truncated body in signed chunks, and undecoded framing, were stored with `200`](s3/truncated-or-framed-body-was-stored.md)
 - [An upgrade silently admitted requests that a stored Deny had refused](s3/upgrade-opened-a-deny.md)
 - [A revoked key's upload replaced an object of a bucket that was created again](s3/upload-entered-recreated-bucket.md)
+- [No alert fired while every S3 upload failed](s3/write-outage-had-no-alert.md)
 - [A malformed lifecycle filter expired the whole bucket](s3/xml-content-was-ignored.md)
 
 ## The S3 index
@@ -475,22 +501,29 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Concurrent batch deletes stopped every S3 write, also after a restart](s3-index/batch-delete-blocked-all-writes.md)
 - [A checkpoint released the only usable journal](s3-index/checkpoint-released-unverified.md)
 - [Collection deleted what a database from `rebuild --until` needed](s3-index/collection-outran-rebuilt-copy.md)
+- [An `init` dropped the tables of a concurrent one](s3-index/concurrent-init-dropped-tables.md)
 - [An acknowledged object got 404 after a PostgreSQL process had crashed](s3-index/crash-recovery-kept-identity.md)
 - [A flipped bit in the database gave wrong bytes](s3-index/damaged-row-was-served.md)
+- [A writer in another region slows a failover (open)](s3-index/distant-writer-slows-failover.md)
 - [A fenced batch revived the changes that `rebuild --until` had discarded](s3-index/fenced-batch-revived-discarded-changes.md)
 - [Two copies of an index of release 0.5.0 could both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)
+- [`fsck` reported another database's changes just after the migration](s3-index/fsck-failed-just-after-migration.md)
 - [`fsck` reported a gap in a complete journal](s3-index/fsck-false-gap.md)
 - [fsck stalled the writes of a SQLite gateway](s3-index/fsck-held-sqlites-write-lock.md)
 - [`fsck` deleted what a concurrent `rebuild --keep-branch` needed](s3-index/fsck-outran-kept-branch.md)
 - [One fsck under a fast clock blocked S3 uploads for days](s3-index/fsck-under-a-fast-clock-blocked-uploads.md)
+- [A full cluster refused S3 deletes](s3-index/full-cluster-refused-deletes.md)
 - [A full cluster never collected the garbage that filled it](s3-index/full-cluster-stopped-collection.md)
 - [A full database disk made the writer upload journal videos without limit](s3-index/full-database-leaked-journal-videos.md)
+- [A gateway switched back to the former primary](s3-index/gateway-returned-to-former-primary.md)
 - [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)
+- [Gateways passed `/_health` while no commit ended](s3-index/healthy-while-claims-were-lost.md)
 - [Maintenance followed the pool to a former primary](s3-index/maintenance-on-former-primary.md)
 - [`fsck` failed on adjacent objects with many parts, and their deletion took minutes](s3-index/pages-of-large-objects.md)
 - [A rebuild ended a pause of collection, and forgot pending collections](s3-index/rebuild-forgot-collection-state.md)
 - [After a rebuild in a cluster that refused writes, an acknowledged key stayed unreadable](s3-index/rebuild-hid-acknowledged-key.md)
 - [A failover, a second rebuild or a lost page left a rebuild's tables incomplete](s3-index/rebuild-in-many-transactions.md)
+- [A rebuild instead of the migration replayed discarded changes](s3-index/rebuild-of-schema-1-undid-until.md)
 - [A rebuild relied on journal videos whose uploads had failed](s3-index/rebuild-trusted-failed-uploads.md)
 - [A rebuilt database lacked acknowledged writes, and was accepted](s3-index/rebuilt-database-not-fenced.md)
 - [`rebuild` and `replace-markers` refused an index that was intact](s3-index/recovery-refused-intact-index.md)
@@ -499,7 +532,10 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A suspended SQLite gateway served old rows after a takeover](s3-index/resumed-sqlite-gateway-read-stale.md)
 - [A second import omitted the writes that were made during the first export](s3-index/second-import-dropped-later-writes.md)
 - [Ordinary settings of PostgreSQL made writes fail](s3-index/server-settings-blocked-writes.md)
+- [A slow `init` deleted the `names.key` of another one](s3-index/slow-init-deleted-names-key.md)
 - [SQLite's write-ahead log grew while listings overlapped](s3-index/sqlite-log-grew.md)
+- [A `stale` bucket did not use a slow or lagging standby](s3-index/stale-bucket-avoided-its-standby.md)
+- [A gateway waited 5 s before it left an outdated primary](s3-index/stale-mark-delayed-failover.md)
 - [A standby site's gateway deleted the journal that its next import needed](s3-index/standby-checkpoint-blocked-import.md)
 - [A writer that stopped on a signal dropped the other gateways' writes](s3-index/stopping-writer-dropped-requests.md)
 - [A copy within one PostgreSQL server did not take over](s3-index/template-copy-skipped-takeover.md)
@@ -517,6 +553,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Concurrent `secrets` commands lost a revocation](deployment/concurrent-secrets-lost-revocation.md)
 - [etcd used credentials that the controller had not accepted](deployment/etcd-read-unvalidated-credentials.md)
 - [A failed reload applied the new tokens](deployment/failed-reload-applied-tokens.md)
+- [A token stayed valid after an interrupted `secrets revoke-token`](deployment/interrupted-rotation-kept-token.md)
 - [The Debian package failed to install if its group existed](deployment/package-with-existing-group.md)
 - [A format permit formatted disks that had failed to mount](deployment/permit-formatted-unmounted-disks.md)
 - [Rotation skipped a process directory that is a symbolic link](deployment/rotation-skipped-symbolic-links.md)
