@@ -278,7 +278,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A moved process kept answering at its former address](membership/moved-process-kept-connections.md)
 - [A changed move made healthy holders withhold their fragments](membership/moving-slots-stopped-serving.md)
 - [One dead machine blocked new groups in a cluster of replaced nodes](membership/new-groups-after-replacements.md)
-- [A region with an outdated DNS entry counted a former process (open)](membership/outdated-dns-led-to-former-process.md)
+- [A region with an outdated DNS entry counted a former process](membership/outdated-dns-led-to-former-process.md)
 - [A node's dial of its own address decided its fence](membership/own-dial-decided-the-fence.md)
 - [A rebuilt region gave a cell too little capacity](membership/rebuilt-region-undersized-cell.md)
 - [Moving a region failed with cells of unequal size](membership/region-move-starved-small-cell.md)

@@ -73,6 +73,7 @@ type confirmer struct {
 	silentAt       map[clustermap.NodeIndex]time.Time // When each sender in this region last missed a pull.
 	isGapPending   bool                               // A log was too short, and no source has confirmed since.
 	wasRefused     bool                               // A source has refused this process in the current confirmation.
+	wasSuperseded  bool                               // One in another region has, with rpc.ErrSuperseded.
 }
 
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
@@ -112,7 +113,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		return !isTooShort(report) && (!report.isBehind || hasCaughtUp || hasTwoRegions)
 	}
 
-	state.wasRefused = false
+	state.wasRefused, state.wasSuperseded = false, false
 	reports := state.pullDeletions(ctx, view, state.selectNextSender(view), confirmedAt)
 	if !slices.ContainsFunc(reports, confirms) {
 		substitutes := state.listSubstitutes(view)
@@ -135,6 +136,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	}
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
+		state.Network.SetSuperseded(false)
 		state.Freshness.UpdateState((*freshness.State).RecordAdmission)
 	} else {
 		if state.wasRefused {
@@ -206,6 +208,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 	for reply := range peer.Broadcast(ctx, view, wire.PullDeletions, requests, peer.Options{Timeout: announceTimeout}) {
 		if reply.Err != nil {
 			state.wasRefused = state.wasRefused || errors.Is(reply.Err, rpc.ErrRefused)
+			state.wasSuperseded = state.wasSuperseded || errors.Is(reply.Err, rpc.ErrSuperseded) && view.Nodes[reply.Node].Region != view.Region
 			continue
 		}
 		pulled := reply.Response

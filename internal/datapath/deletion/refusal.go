@@ -23,6 +23,9 @@ const maxAdoptedAge = 1500 * time.Millisecond
 // its region confirms it.
 func (state *confirmer) handleRefusal(ctx context.Context, view peer.View) {
 	state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordRefusal(time.Now()) })
+	if state.wasSuperseded {
+		state.Network.SetSuperseded(true)
+	}
 	confirmedAt := state.pullFromRegion(ctx, view)
 	if time.Since(confirmedAt) > maxAdoptedAge {
 		state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordBacklog(time.Now()) })

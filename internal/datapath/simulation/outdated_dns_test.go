@@ -29,7 +29,11 @@ func checkFormerProcessBehindOutdatedDNS(t *testing.T, outdatedRegion int, repor
 }
 
 func TestFormerProcessAcknowledgesNoWriteOfItsOutdatedRegion(t *testing.T) {
-	checkFormerProcessBehindOutdatedDNS(t, 0, func(cluster *cluster, violation error) { knownbug.ExpectFailure(cluster.t, violation) })
+	checkFormerProcessBehindOutdatedDNS(t, 0, func(cluster *cluster, violation error) {
+		if violation != nil {
+			cluster.fail(nil, "%v", violation)
+		}
+	})
 }
 
 // See journal/bugs/membership/outdated-dns-led-to-former-process.md.

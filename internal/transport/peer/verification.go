@@ -37,6 +37,8 @@ var errUnverified = errors.New("the peers of its cell do not confirm that this p
 type verifier struct {
 	latest  atomic.Pointer[verification]
 	flights singleflight.Group
+	// isSuperseded is the last argument of SetSuperseded.
+	isSuperseded atomic.Bool
 }
 
 type verification struct {
@@ -54,10 +56,19 @@ func isQuorumMethod(method uint8) bool {
 	return false
 }
 
+// SetSuperseded tells whether another region finds another process at the node's address, and none admits this one. Its own
+// region may still do so through an outdated DNS entry, and must not count it toward a quorum.
+func (network *Network) SetSuperseded(isSuperseded bool) {
+	network.verifier.isSuperseded.Store(isSuperseded)
+}
+
 // verifyAddressFor returns errUnverified if this process must not answer request, because it may have been replaced.
 func (network *Network) verifyAddressFor(request rpc.Incoming) error {
 	if !isQuorumMethod(request.Method) {
 		return nil
+	}
+	if network.verifier.isSuperseded.Load() {
+		return fmt.Errorf("%w: another region finds another process there", errUnverified)
 	}
 	view := network.GetView()
 	if caller, isNode := view.FindNode(request.Peer); isNode && view.Nodes[caller].Cell == view.Nodes[view.Self].Cell {

@@ -75,6 +75,11 @@ func listDeletionGuards() []guard {
 			"TestFormerProcessAcknowledgesNoWriteOfAnotherCell",
 		},
 		{
+			"a superseded process acknowledges nothing for its own region", "internal/transport/peer/verification.go",
+			"if network.verifier.isSuperseded.Load() {", "if false {",
+			"TestFormerProcessAcknowledgesNoWriteOfItsOutdatedRegion",
+		},
+		{
 			"a former process is behind once its pulls are refused", "internal/datapath/deletion/confirm.go",
 			"if state.wasRefused {", "if false {",
 			"TestRefusedProcessServesNoDeletedVideo",
