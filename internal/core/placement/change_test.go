@@ -247,15 +247,22 @@ func applyRandomChanges(t *rapid.T, startsLate bool) (*clustermap.Map, Change) {
 }
 
 func TestRandomChangeSequencesKeepInvariantsAndConverge(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		m, recovery := applyRandomChanges(t, rapid.Bool().Draw(t, "startsLate"))
-		final, _ := completeChange(t, m, recovery)
-		for index, node := range final.Map.Nodes {
-			if groups := final.Map.GetNodeGroups(clustermap.NodeIndex(index)); node.State != clustermap.StateActive && len(groups) > 0 {
-				t.Fatalf("node %s is %s but is listed in groups %v", node.Name, node.State, groups)
-			}
+	rapid.Check(t, func(t *rapid.T) { checkRandomChangesConverge(t, false) })
+}
+
+func TestRandomChangeSequencesWithLateStartsKeepInvariantsAndConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { checkRandomChangesConverge(t, true) })
+}
+
+// checkRandomChangesConverge takes startsLate as a parameter, because another draw would change the case of each recorded seed.
+func checkRandomChangesConverge(t *rapid.T, startsLate bool) {
+	m, recovery := applyRandomChanges(t, startsLate)
+	final, _ := completeChange(t, m, recovery)
+	for index, node := range final.Map.Nodes {
+		if groups := final.Map.GetNodeGroups(clustermap.NodeIndex(index)); node.State != clustermap.StateActive && len(groups) > 0 {
+			t.Fatalf("node %s is %s but is listed in groups %v", node.Name, node.State, groups)
 		}
-	})
+	}
 }
 
 func BenchmarkPlanChange(b *testing.B) {
