@@ -71,3 +71,4 @@ With additions forced into that cell, 200 seeds passed, and 48 of their attempts
 
 The earlier `TestStalledHolderCostsReadsLittle` failed by chance because a video's hash selects its remote region. With some seeds, fewer than two of the four large videos asked the stalled holder,
 so the "two late reads" had not happened. All four now ask it, and so does the video of the last three reads, which earlier met only one of the two remote slots.
+The unselected videos remain as a second case. It always runs with seed 1 on a ready cluster, because about one in five other seeds fails it for that reason.

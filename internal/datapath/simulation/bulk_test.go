@@ -14,9 +14,13 @@ import (
 // simulateWideStripe runs action at width 5, where a rebuild needs two remote fragments.
 func simulateWideStripe(t *testing.T, action func(*cluster)) {
 	t.Helper()
+	runSimulation(t, getWideStripeSettings(), action)
+}
+
+func getWideStripeSettings() settings {
 	settings := getScenarioSettings()
 	settings.width, settings.machinesPerRegion = 5, 7
-	runSimulation(t, settings, action)
+	return settings
 }
 
 func (cluster *cluster) createColdVideoOfSize(sizeBytes int) *video {

@@ -98,14 +98,15 @@ func TestAbandonedReadStopsItsTransfers(t *testing.T) {
 }
 
 // prepareLatencyEstimates returns a hot video and 24 cold ones, of which gateway has read the first 16.
-// A large video's hash selects the remote region of its rebuilds. For colds[1] and colds[16:], that is the region of a remote holder.
-func (cluster *cluster) prepareLatencyEstimates(gateway, holder *node) (hot *video, colds []*video) {
+// A large video's hash selects the remote region of its rebuilds. If selectsVideos, that is the region of a remote holder
+// for colds[1] and colds[16:].
+func (cluster *cluster) prepareLatencyEstimates(gateway, holder *node, selectsVideos bool) (hot *video, colds []*video) {
 	hot, err := cluster.uploadVideo(gateway, 1, videoid.ChunkBytes)
 	cluster.requireSuccess(err)
 	for index := range 24 {
 		sizeBytes := []int{2000, 3 * videoid.ChunkBytes}[index%2]
 		cold := cluster.createColdVideoOfSize(sizeBytes)
-		mustAskHolder := holder.region != gateway.region && index%2 == 1 && (index == 1 || index >= 16)
+		mustAskHolder := selectsVideos && holder.region != gateway.region && index%2 == 1 && (index == 1 || index >= 16)
 		for mustAskHolder && (gateway.region+1+int(cold.id.GetHash()%2))%clustermap.RegionCount != holder.region {
 			cold = cluster.createColdVideoOfSize(sizeBytes)
 		}
@@ -119,25 +120,40 @@ func (cluster *cluster) prepareLatencyEstimates(gateway, holder *node) (hot *vid
 
 func TestStalledHolderCostsReadsLittle(t *testing.T) {
 	t.Parallel()
-	for _, slot := range []int{0, 3, 5, 10} {
-		simulateWideStripe(t, func(cluster *cluster) {
-			gateway, stalled := cluster.getSpareNode(0), cluster.getHolder(slot)
-			hot, colds := cluster.prepareLatencyEstimates(gateway, stalled)
-			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
-			if slot == 0 {
-				cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
-				requireReadWithin(cluster, gateway, hot, 50*time.Millisecond)
-				return
-			}
-			for _, cold := range colds[16:] {
-				requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
-			}
-			// After two late reads the resolver no longer counts on the holder.
-			for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 130 * time.Millisecond} {
-				time.Sleep(2 * rebuild.RetentionPeriod)
-				requireReadWithin(cluster, gateway, colds[1], limit)
-			}
-		})
+	slots := []int{0, 3, 5, 10}
+	t.Run("selectsVideos=true", func(t *testing.T) {
+		for _, slot := range slots {
+			simulateWideStripe(t, func(cluster *cluster) { cluster.checkReadsWithStalledHolder(slot, true) })
+		}
+	})
+	// With some seeds, fewer than two unselected videos ask the holder, which is then not yet skipped in the last read.
+	// So this case has one schedule, which neither -seed nor -skip-ready-wait changes.
+	t.Run("selectsVideos=false", func(t *testing.T) {
+		for _, slot := range slots {
+			runSimulationWithSeed(t, 1, getWideStripeSettings(), func(cluster *cluster) {
+				cluster.waitUntilReady()
+				cluster.checkReadsWithStalledHolder(slot, false)
+			})
+		}
+	})
+}
+
+func (cluster *cluster) checkReadsWithStalledHolder(slot int, selectsVideos bool) {
+	gateway, stalled := cluster.getSpareNode(0), cluster.getHolder(slot)
+	hot, colds := cluster.prepareLatencyEstimates(gateway, stalled, selectsVideos)
+	cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
+	if slot == 0 {
+		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
+		requireReadWithin(cluster, gateway, hot, 50*time.Millisecond)
+		return
+	}
+	for _, cold := range colds[16:] {
+		requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
+	}
+	// After two late reads the resolver no longer counts on the holder.
+	for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 130 * time.Millisecond} {
+		time.Sleep(2 * rebuild.RetentionPeriod)
+		requireReadWithin(cluster, gateway, colds[1], limit)
 	}
 }
 
@@ -158,7 +174,7 @@ func TestSlowHolderIsSkippedForItsPeriod(t *testing.T) {
 		for _, slot := range testCase.slots {
 			simulateWideStripe(t, func(cluster *cluster) {
 				gateway, slow := cluster.getSpareNode(0), cluster.getHolder(slot)
-				_, colds := cluster.prepareLatencyEstimates(gateway, slow)
+				_, colds := cluster.prepareLatencyEstimates(gateway, slow, true)
 				isRemote := slow.region != gateway.region
 				cluster.delaySteps(testCase.delay, func(current step) bool { return isRequest(current, wire.ReadShards, slow) })
 				for index, expectsWait := range testCase.expectedWaits {
