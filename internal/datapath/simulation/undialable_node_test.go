@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -89,6 +91,28 @@ func TestUndialableNodeServesItsReplicas(t *testing.T) {
 	}
 }
 
+// The gap follows the block, so no tombstone round can make the records current. The lookup of a read needs another region too.
+func TestUndialableNodeServesItsReplicasAfterAGap(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, getScenarioSettings(), func(cluster *cluster) {
+		subject, target := cluster.createHotVideo(), cluster.getHolder(0)
+		cluster.requireSuccess(cluster.readVideo(target, subject))
+		cluster.blockRemoteDials(target)
+		cluster.causeGap(target)
+		time.Sleep(10 * time.Second)
+		tracker := cluster.getProcess(target).dataPath.Freshness
+		if tracker.IsBehind() {
+			cluster.fail(subject, "node=%s is behind, although its region supplies it with every deletion", target.name)
+		}
+		violation := cluster.readVideo(target, subject)
+		if !errors.Is(violation, deletion.ErrNoEvidence) {
+			cluster.requireSuccess(violation)
+		}
+		knownbug.ExpectFailure(cluster.t, violation)
+		cluster.finishScenario()
+	})
+}
+
 // No node of the region gets the deletion, and they admit each other.
 func TestRefusedNodesDoNotConfirmEachOther(t *testing.T) {
 	t.Parallel()
@@ -119,7 +143,7 @@ func simulateCachedReplica(t *testing.T, scenario func(cluster *cluster, target 
 	settings := getScenarioSettings()
 	settings.cacheBytes = 8 << 20
 	runSimulation(t, settings, func(cluster *cluster) {
-		cluster.waitUntilReady() // Records that the cluster's start has made stale need another region.
+		cluster.waitUntilReady() // The cluster's start can be a gap, which TestUndialableNodeServesItsReplicasAfterAGap covers.
 		subject, target := cluster.createHotVideo(), cluster.getHolder(0)
 		cluster.cacheFirstChunk(target, subject)
 		scenario(cluster, target, subject)

@@ -16,7 +16,10 @@ If the sender's confirmations end, the node is behind after 1.5 s and one round,
 **Cost.** One read lock per health check. A refused node makes up to eight more calls per round, inside its region. Other nodes' reads and writes are unchanged.
 
 **Limit.** If the other regions can dial no node of a region, or its other nodes have all restarted since the node's last confirmation, nobody can supply the deletions, and reads get `503`.
-So do those of data that a gap has made stale, because a lookup needs another region. The first version of the test cut the node off before its first tombstone round, and met that in 43 of 194 runs.
+
+**Still open.** If a gap has made the node's records stale, its reads get `503` until another region admits it. Both a tombstone round and a lookup need a read quorum, and so another region. No fix was tried for this case.
+The first version of `TestUndialableNodeServesItsReplicas` cut the node off before its first tombstone round, and met that in 43 of 194 runs with `-skip-ready-wait`. It now waits for current records, so those seeds pass without a fix.
+Two of them remain in `test/explore/failed-seeds.txt`. The expected failure `TestUndialableNodeServesItsReplicasAfterAGap` causes the gap itself, and so meets the case with every seed.
 
 **Tried.** Only `rpc.ErrSuperseded`, the refusal of a peer that has found a replacement, made the node behind. But a former process whose peers remember no replacement gets the plain `rpc.ErrRefused`, and served a deleted video again.
 
