@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -67,7 +68,7 @@ func TestS3DeletesFreeAFullCluster(t *testing.T) {
 }
 
 func TestS3DeleteSucceedsAfterInlineObjectsFillTheCluster(t *testing.T) {
-	const maxObjectCount = 10_000
+	const maxObjectCount, maxFailureCount = 10_000, 10
 	c := startS3Cluster(t, "--set", "storage.fast_limit_bytes=1MiB", "--set", "storage.capacity_limit_bytes=1MiB")
 	c.runCommand("cluster", "pause-demotion", "--yes")
 	gateway, bucket := c.newS3Client(0), new("videos")
@@ -79,12 +80,40 @@ func TestS3DeleteSucceedsAfterInlineObjectsFillTheCluster(t *testing.T) {
 		return err
 	}
 	c.waitUntil(func() error { return putObject(0) })
-	puts, ctx := errgroup.WithContext(t.Context())
-	puts.SetLimit(concurrency)
-	for index := 1; index < maxObjectCount && ctx.Err() == nil; index++ {
-		puts.Go(func() error { return putObject(index) })
+	// A put can also fail on an overloaded machine. The puts then resume.
+	for index, failureCount := 1, 1; ; failureCount++ {
+		previousLineCount := c.countDiskFullLines()
+		puts, ctx := errgroup.WithContext(t.Context())
+		puts.SetLimit(concurrency)
+		for ; index < maxObjectCount && ctx.Err() == nil; index++ {
+			objectIndex := index
+			puts.Go(func() error { return putObject(objectIndex) })
+		}
+		err := puts.Wait()
+		if err == nil {
+			t.Fatalf("the cluster is not full after maxObjectCount=%d", maxObjectCount)
+		}
+		apiError, isAPIError := errors.AsType[smithy.APIError](err)
+		if isAPIError && apiError.ErrorCode() == "ServiceUnavailable" && c.countDiskFullLines() > previousLineCount {
+			break
+		}
+		t.Logf("failureCount=%d: a put failed before index=%d, but not for a full disk: %v", failureCount, index, err)
+		if failureCount == maxFailureCount {
+			t.Fatalf("puts failed maxFailureCount=%d times, and never for a full disk", maxFailureCount)
+		}
 	}
-	c.expect(puts.Wait() != nil, "the cluster is not full after maxObjectCount=%d", maxObjectCount)
 	_, err := gateway.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: new("0")}, disableRetries)
 	knownbug.ExpectRace(t, err)
+}
+
+// countDiskFullLines counts the gateways' log lines about a full disk, because a 503 does not name its cause.
+func (c cluster) countDiskFullLines() (lineCount int) {
+	for _, gateway := range c.getState().S3.Gateways {
+		for line := range strings.Lines(c.readFile(gateway.LogFile)) {
+			if strings.Contains(line, "the disk is full") {
+				lineCount++
+			}
+		}
+	}
+	return lineCount
 }
