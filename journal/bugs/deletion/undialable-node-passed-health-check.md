@@ -19,7 +19,7 @@ If the sender's confirmations end, the node is behind after 1.5 s and one round,
 
 **Still open.** If a gap has made the node's records stale, its reads get `503` until another region admits it. Both a tombstone round and a lookup need a read quorum, and so another region. No fix was tried for this case.
 The first version of `TestUndialableNodeServesItsReplicas` cut the node off before its first tombstone round, and met that in 43 of 194 runs with `-skip-ready-wait`. It now waits for current records, so those seeds pass without a fix.
-Two of them remain in `test/explore/failed-seeds.txt`. The expected failure `TestUndialableNodeServesItsReplicasAfterAGap` causes the gap itself, and so meets the case with every seed.
+The expected failure `TestUndialableNodeServesItsReplicasAfterAGap` causes the gap itself, and so meets the case with every seed.
 
 **Tried.** Only `rpc.ErrSuperseded`, the refusal of a peer that has found a replacement, made the node behind. But a former process whose peers remember no replacement gets the plain `rpc.ErrRefused`, and served a deleted video again.
 
