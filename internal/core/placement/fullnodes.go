@@ -104,7 +104,7 @@ func (p *pool) canReturnSlot(group uint32, position int) bool {
 		slices.ContainsFunc(p.members, func(other *member) bool { return !other.isFull && p.canReceive(slots, position, other) })
 }
 
-// tryPassSlotOn makes the receiver of a repair the source of a move to a node with space, which rebuilds the rest. The failed
+// tryPassSlotOn makes the receiver of a repair the source of a move to a registered node with space, which rebuilds the rest. The failed
 // node then leaves the slot list, so a candidate must have been removed: one that is only down may have a last replica.
 func (p *pool) tryPassSlotOn(group uint32, position int) bool {
 	slot := &p.getSlots(group)[position]
@@ -120,7 +120,7 @@ func (p *pool) tryPassSlotOn(group uint32, position int) bool {
 	if p.canUseSpareMachine(group, position) {
 		receiver = p.findBestReceiver(group, position)
 	}
-	if receiver == nil || receiver.isFull {
+	if receiver == nil || receiver.isFull || p.m.Nodes[receiver.node].IsUnregistered {
 		slot.Previous = source
 		return false
 	}

@@ -85,3 +85,30 @@ func TestReplacementsOfFailedNodesNeedNoRegistration(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairIsPassedOnOnlyToRegisteredNodes(t *testing.T) {
+	for _, spareCount := range []int{1, 3} { // With 1, only the unregistered node could receive a slot from the full one.
+		f := fleet{4, 4 + spareCount, 1, false}
+		added := planCheckedChange(t, f.createMap(t), Change{Add: f.buildNodes("east", f.nodeCount, 1)}).Map
+		repair := planCheckedChange(t, added, Change{Remove: []string{"east-0"}})
+		fullNode, freeBytes := repair.Moves[0].To, map[clustermap.NodeIndex]int64{}
+		for index, node := range added.Nodes {
+			if !node.IsUnregistered {
+				freeBytes[clustermap.NodeIndex(index)] = 1 << 40
+			}
+		}
+		freeBytes[fullNode] = 0
+		relief, err := PlanChange(repair.Map, Change{FreeBytes: freeBytes})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, move := range repair.Moves {
+			for _, slot := range relief.Map.Groups[move.Group].Slots {
+				if slot.Node != clustermap.NoNode && added.Nodes[slot.Node].IsUnregistered ||
+					spareCount > 1 && slot.Node == fullNode && slot.Previous == move.From {
+					t.Fatalf("spareCount=%d fullNode=%d: move=%+v became slot=%+v, expected a registered receiver", spareCount, fullNode, move, slot)
+				}
+			}
+		}
+	}
+}
