@@ -75,3 +75,31 @@ func TestS3JournalIsAdmittedAfterFragmentsTookTheSpaceForDemotion(t *testing.T) 
 	storetest.PutRecords(t, harness, newJournalReplica(0, 100_000)) // It exceeds the fast volume's reserve.
 	harness.expectSuccess(stageJournalReplica(harness, newJournalReplica(1, 100_000)))
 }
+
+func TestS3JournalLeavesTheSpaceForDemotion(t *testing.T) {
+	const reserveBytes, segmentBytes = 1 << 20, 100_000 // A segment exceeds the fast volume's reserve.
+	for name, storeReplica := range map[string]func(blobstore.Store, blobstore.Record) error{
+		"put": func(store blobstore.Store, record blobstore.Record) error {
+			return store.Put([]blobstore.Record{record})[0]
+		},
+		"staged": stageJournalReplica,
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness := newMemoryHarness(t, func(options *blobstore.Options) {
+				options.FastLimitBytes, options.CapacityLimitBytes = 1<<20, 16*reserveBytes
+			})
+			harness.fillStore(blobstore.KindReplica)
+			demotionBytes, segmentCount := int(harness.GetUsage().ReplicaBytes/2), 0
+			for ; ; segmentCount++ {
+				if err := storeReplica(harness, newJournalReplica(segmentCount, segmentBytes)); err != nil {
+					storetest.ExpectError(t, err, blobstore.ErrFull)
+					break
+				}
+			}
+			if journalBytes := segmentCount * segmentBytes; journalBytes == 0 || journalBytes > reserveBytes/2 {
+				t.Fatalf("journalBytes=%d, expected more than 0 and at most half of reserveBytes=%d", journalBytes, reserveBytes)
+			}
+			storetest.PutRecords(t, harness, storetest.NewRecords(0, (demotionBytes-reserveBytes/2)/segmentBytes, blobstore.KindFragment, segmentBytes)...)
+		})
+	}
+}

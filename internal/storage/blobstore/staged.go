@@ -285,6 +285,9 @@ func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 			return nil
 		})
 	}
+	if err == nil && staged.blob.hasGrant {
+		staged.blob.volume.space.grantedJournalBytes.Add(staged.blob.pendingBytes)
+	}
 	if staged.isAborted.Store(true); !errors.Is(err, ErrFull) {
 		staged.blob.close(err != nil)
 		staged.blob = nil

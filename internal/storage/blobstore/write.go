@@ -158,7 +158,9 @@ func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex
 		}
 	}
 	if record.Kind == KindReplica && errors.Is(err, ErrFull) && record.ID.GetMediaType() == videoid.MediaTypeS3Journal {
-		volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true)
+		if volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true); err == nil {
+			batch.volumes[volumeIndex].space.grantedJournalBytes.Add(newHeader.getRecordBytes())
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), newHeader.length, err)

@@ -11,9 +11,9 @@ An append has no ID, so `WriteReplicaRequest` has a new last field. Uploads of t
 The same four runs then had no failed delete.
 
 **That fix was incomplete,** as an independent test of full disks found. It kept the space for demotion free too. That estimate counts replicas whose stripe exists, so if both tiers shared
-a file system and the videos were watched in two regions, it exceeded the free space by more than half of the reserve. The journal now ignores it.
+a file system and the videos were watched in two regions, it exceeded the free space by more than half of the reserve. The journal now ignores a deficit that it [has not caused](journal-took-space-for-demotion.md).
 
-**Cost.** On a full cluster, the reserve left for compaction is half as large, and a journal that keeps growing takes the space for demotion. A node of release 0.5.0 still refuses the journal.
+**Cost.** On a full cluster, the reserve left for compaction is half as large. A node of release 0.5.0 still refuses the journal.
 
 **Still open.** Objects of up to 4 KiB are stored in the journal, so they are still accepted, and can use up that half. Deletes then fail as before.
 The writer cannot refuse them in time: a batch is fixed before its upload, every later batch waits for it, and the response to an upload does not say that it took the reserve.
