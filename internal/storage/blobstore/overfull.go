@@ -50,13 +50,19 @@ func (store *DiskStore) CanStoreFragments() bool {
 	return state == nil
 }
 
-// isVolumeFull reports false if reclamation can free a quarter of the volume.
+// isVolumeFull reports false if reclamation and demotion can free a quarter of the volume.
 func (set *volumeSet) isVolumeFull(volume *volume) bool {
 	usage, limitBytes := volume.index.getUsage(), volume.space.limitBytes.Load()
 	if set.measureFreeSpace(volume).unreservedBytes >= getReserveBytes(limitBytes) {
 		return false
 	}
-	availableBytes := min(limitBytes-usage.allocatedBytes, volume.measureAvailableBytes())
+	diskBytes := volume.measureAvailableBytes()
+	for _, fast := range set.volumes[:set.fastCount] {
+		if fast.isHealthy() && fast.space.device == volume.space.device {
+			diskBytes += fast.index.getUsage().allocatedBytes
+		}
+	}
+	availableBytes := min(limitBytes-usage.allocatedBytes, diskBytes)
 	return availableBytes+usage.allocatedBytes-usage.liveBytes < limitBytes/4
 }
 

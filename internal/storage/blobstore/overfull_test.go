@@ -39,3 +39,15 @@ func TestNodeGivesUpSlotsWhileOtherFilesFillRemainingVolume(t *testing.T) {
 	expectCanStore(freedBytes, false) // Only the slots have left.
 	expectCanStore(totalBytes, true)
 }
+
+func TestReplicasOnTheSameFileSystemDoNotFillRemainingVolume(t *testing.T) {
+	const totalBytes = 64 << 20
+	harness := newMemoryHarness(t, withSecondCapacityVolume)
+	harness.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes})
+	harness.restartWithRename(secondDirectory, "/unmounted")
+	storetest.PutRecords(t, harness, storetest.NewRecords(0, 200, blobstore.KindReplica, 100_000)...)
+	harness.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes})
+	if !harness.CanStoreFragments() {
+		t.Errorf("usage=%+v, expected that demotion can free the file system", harness.GetUsage())
+	}
+}

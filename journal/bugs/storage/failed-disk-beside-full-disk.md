@@ -9,6 +9,9 @@ So a brief shortage ends before `repair.delay`, and the space that the departing
 
 **Rejected.** Without any stored state, the slots would leave and return for ever.
 
+**What failed.** At first the replicas of a fast directory on the same file system counted as a shortage too, which then never ended. A test of the fix found that.
+They now count as free, and `TestReplicasOnTheSameFileSystemDoNotFillRemainingVolume` shows it.
+
 **Cost.** If other files repeatedly grow and shrink, each time for longer than `repair.delay`, the slots move each time. By the code, so can a quota that `statfs` does not show.
 
 **Test.** `TestNodeGivesUpSlotsWhileOtherFilesFillRemainingVolume`.
