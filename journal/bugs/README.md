@@ -287,6 +287,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A removal relied on heartbeats instead of records](membership/removal-ignored-records.md)
 - [Groups stayed blocked after the removal of lost nodes](membership/removal-left-groups-blocked.md)
 - [The planner accepted a removal that could never end](membership/removed-receiver-without-spare-machine.md)
+- [A full receiver passed a repair to a node that had never started](membership/repair-passed-to-unstarted-node.md)
 - [A repair waited for a receiver that stayed full (partly fixed)](membership/repair-waited-for-full-receiver.md)
 - [After a restart of a large cluster, the nodes open very many connections at once (open)](membership/restart-opens-every-connection.md)
 - [A drain never ended after its move was reversed](membership/reversed-drain-without-spare-machine.md)
@@ -518,6 +519,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A gateway switched back to the former primary](s3-index/gateway-returned-to-former-primary.md)
 - [Gateways never left a former primary whose commits hung](s3-index/gateways-stayed-on-former-primary.md)
 - [Gateways passed `/_health` while no commit ended](s3-index/healthy-while-claims-were-lost.md)
+- [Small S3 objects took all of the space for demotion](s3-index/journal-took-space-for-demotion.md)
 - [Maintenance followed the pool to a former primary](s3-index/maintenance-on-former-primary.md)
 - [`fsck` failed on adjacent objects with many parts, and their deletion took minutes](s3-index/pages-of-large-objects.md)
 - [A rebuild ended a pause of collection, and forgot pending collections](s3-index/rebuild-forgot-collection-state.md)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -16,7 +18,7 @@ var errSchema1Discards = errors.New("only this database records what `rebuild --
 
 // requireNoSchema1Discards keeps a rebuild from replaying the batches that schema 1 has discarded, until the takeover after
 // the migration has recorded them. previous and previousErr are the result of readVerifiedHead. It accepts a damaged
-// database, for which a rebuild is the only remedy.
+// or outdated database, for which a rebuild is the only remedy.
 func (s *storage) requireNoSchema1Discards(ctx context.Context, previous head, previousErr error) error {
 	state, stateErr := previous.headState, previousErr
 	if errors.Is(previousErr, errEarlierSchema) {
@@ -26,7 +28,9 @@ func (s *storage) requireNoSchema1Discards(ctx context.Context, previous head, p
 	}
 	if stateErr == nil && state.Lineage.Term == 0 {
 		registeredSequence, err := readLastRegisteredSequence(ctx, s.database)
-		if err == nil && len(state.listSchema1Discards(registeredSequence)) > 0 {
+		isDeleted := func(err error) bool { return errors.Is(err, client.ErrDeleted) }
+		if err == nil && len(state.listSchema1Discards(registeredSequence)) > 0 &&
+			!slices.ContainsFunc(checkVideos(ctx, state.listMarkerIDs(), s.store.ConfirmNotDeleted), isDeleted) {
 			return errSchema1Discards
 		}
 	}

@@ -21,6 +21,7 @@ var migrationCases = map[string]func(testing.TB, *schema1Index){
 	"Commands":          testCommandsDoNotMigrate,
 	"WrongKey":          testMigrationNeedsTheKey,
 	"FormerWriter":      testMigrationFencesFormerWriter,
+	"OutdatedBackup":    testRebuildReplacesOutdatedSchema1,
 	"Replacement":       testRebuildReplacesSchema1,
 }
 
@@ -91,14 +92,29 @@ func testSchema1OpensWhole(t testing.TB, s *schema1Index) {
 }
 
 // Release 0.5.0 registered the segments that `rebuild --until` had discarded, whose sequences exceed the database's.
-func testSchema1DiscardedSegments(t testing.TB, s *schema1Index) {
+func (s *schema1Index) registerDiscardedSegment(t testing.TB) {
 	inventory, err := s.readInventory(t.Context(), nil)
 	requireSuccess(t, err)
 	header := journal.Header{Kind: journal.KindSegment, IndexID: inventory.videos[0].IndexID, Epoch: 1, Sequence: 1000, BatchID: journal.BatchID{1}}
 	discarded, err := s.uploadJournalVideo(t.Context(), header, encodeValue(&changeSet{}))
 	requireSuccess(t, err)
 	requireSuccess(t, registerJournalVideos(t.Context(), s.database, discarded))
-	_, err = Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
+}
+
+func testRebuildReplacesOutdatedSchema1(t testing.TB, s *schema1Index) {
+	s.registerDiscardedSegment(t)
+	requireSuccess(t, s.migrateSchema(t.Context()))
+	current, err := readHead(t.Context(), s.database)
+	requireSuccess(t, err)
+	requireError(t, s.requireNoSchema1Discards(t.Context(), current, nil), errSchema1Discards)
+	_, err = s.deleteVideos(t.Context(), current.listMarkerIDs()[:1])
+	requireSuccess(t, err)
+	requireSuccess(t, s.requireNoSchema1Discards(t.Context(), current, nil))
+}
+
+func testSchema1DiscardedSegments(t testing.TB, s *schema1Index) {
+	s.registerDiscardedSegment(t)
+	_, err := Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
 	requireError(t, err, errSchema1Discards)
 	requireSuccess(t, s.migrateSchema(t.Context()))
 	_, err = Rebuild(t.Context(), s.options, RebuildOptions{ShouldReplace: true})
