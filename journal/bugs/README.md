@@ -582,6 +582,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The test of an interrupted upload waited for uploads that its own pipe blocked](tests/interrupt-test-waited-for-blocked-uploads.md)
 - [Three latency limits were below the simulation's worst case](tests/latency-limits-below-simulated-jitter.md)
 - [The memory test outlasted the timeout of its own uploads](tests/memory-test-outlasted-upload-timeout.md)
+- [Two tests assumed that a background task would not run](tests/recovery-test-met-a-mark-down.md)
 - [Three checks of demotion had been loosened](tests/restored-demotion-tests.md)
 - [Three loosened tests are restored, and one is not](tests/restored-memory-coalescing-and-certificate-tests.md)
 - [The simulation's test process grew without bound](tests/simulation-heap-grew-without-bound.md)

@@ -37,7 +37,6 @@ func TestClusterScenarios(t *testing.T) {
 		"old disk rejoins":               func(t *testing.T, cluster *controltest.Cluster) { testOldDiskRejoins(t, cluster, "") },
 		"old snapshot rejoins":           func(t *testing.T, cluster *controltest.Cluster) { testOldDiskRejoins(t, cluster, "controller.lock") },
 		"two wiped need recovery":        testTwoWipedNeedRecovery,
-		"failed recovery is repeated":    testFailedRecoveryIsRepeated,
 		"late change is refused":         testChangeOfEndedLeadershipIsRefused,
 		"expired change is refused":      testChangePastItsDeadlineIsRefused,
 		"all wiped need recovery":        testAllWipedNeedRecovery,
@@ -54,6 +53,9 @@ func TestClusterScenarios(t *testing.T) {
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { scenario(t, controltest.Start(t)) }) })
 	}
+	running.Go(func() {
+		t.Run("failed recovery is repeated", func(t *testing.T) { testFailedRecoveryIsRepeated(t, controltest.StartWithoutRepair(t)) })
+	})
 	running.Wait()
 }
 

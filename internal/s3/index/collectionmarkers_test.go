@@ -61,7 +61,11 @@ func TestRebuiltDatabaseFreesAFullStore(t *testing.T) {
 			return upload()
 		})
 		rebuilt := f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil))
-		rebuilt.collectWithoutDelay()
+		// A round that meets the takeover's change of the markers fails, and the maintenance loop starts the next one.
+		if _, err := rebuilt.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay+time.Minute), rebuilt.commitEmptyBatch); err != nil {
+			requireError(t, err, errRetiredMarker)
+			rebuilt.collectWithoutDelay()
+		}
 		rebuilt.requireText("key", "new")
 		rebuilt.submitRequest(buildDelete("key"), nil)
 	})

@@ -41,6 +41,7 @@ type Cluster struct {
 	Nodes map[string]*Node
 
 	t           *testing.T
+	repairDelay time.Duration
 	directory   string
 	authority   *secrets.Authority
 	bootstrap   *clustermap.Map
@@ -72,6 +73,19 @@ func StartAtVersion(t *testing.T, version clustermap.FormatVersion) *Cluster {
 	c := Provision(t)
 	c.bootstrap.FormatVersion = version
 	testsupport.RequireSuccess(t, os.WriteFile(c.getMapPath(), c.bootstrap.Encode(), 0o600))
+	return c.startProcesses()
+}
+
+// StartWithoutRepair is Start for a test whose map must not change if a busy machine delays a node's heartbeats.
+func StartWithoutRepair(t *testing.T) *Cluster {
+	t.Helper()
+	c := Provision(t)
+	c.repairDelay = time.Hour
+	return c.startProcesses()
+}
+
+func (c *Cluster) startProcesses() *Cluster {
+	c.t.Helper()
 	for _, name := range c.Controllers {
 		c.StartController(name, controller.RunOptions{Initialize: true})
 	}
@@ -85,7 +99,7 @@ func StartAtVersion(t *testing.T, version clustermap.FormatVersion) *Cluster {
 // Provision writes the files of a cluster, and starts no process.
 func Provision(t *testing.T) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, directory: t.TempDir(), Nodes: map[string]*Node{}, addresses: map[string]string{}, controllers: map[string]func(){}}
+	c := &Cluster{t: t, repairDelay: time.Second, directory: t.TempDir(), Nodes: map[string]*Node{}, addresses: map[string]string{}, controllers: map[string]func(){}}
 	spec := placement.ClusterSpec{ClusterID: "test", Width: clustermap.MinWidth, Regions: [3]string{"east", "central", "west"}}
 	for region, regionName := range spec.Regions {
 		name := regionName + "-controller"
@@ -161,7 +175,7 @@ func (c *Cluster) GetControllerConfig(name string) config.Config {
 	configuration.Name, configuration.MapFile, configuration.CredentialsDirectory = name, c.getMapPath(), c.issueCredentials(name)
 	configuration.Network.ListenAddress = c.getAddress(name)
 	configuration.Controller = config.Controller{DataDirectory: c.GetDataDirectory(name), PeerListenAddress: c.getAddress(name + "/peer")}
-	configuration.Repair.Delay = time.Second
+	configuration.Repair.Delay = c.repairDelay
 	return configuration
 }
 
