@@ -22,9 +22,11 @@ const (
 	FormatVersion2
 	// FormatVersion3 allows those of release 0.6.0, whose every process identifies its run to the peers that it calls.
 	FormatVersion3
+	// FormatVersion4 allows those of release 0.7.0.
+	FormatVersion4
 
 	// NewestFormatVersion is the highest version that this release supports.
-	NewestFormatVersion = FormatVersion3
+	NewestFormatVersion = FormatVersion4
 )
 
 // ErrUnsupportedFormat means that an intact map has a higher version than NewestFormatVersion.
