@@ -164,6 +164,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Where the slowest hot reads spend their time on separate machines](hot-tail-on-machines.md)
 - [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
 - [What the fixes since 0.5.0 cost](cost-of-fixes-since-0.5.0.md)
+- [Release 0.6.0 at full size: where the time goes](full-size-0.6.0.md)
 
 ## Bugs
 
