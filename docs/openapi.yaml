@@ -85,7 +85,7 @@ paths:
           description: The whole video
           headers: &videoHeaders
             ETag: &etag {required: true, description: Strong and equal on every node, schema: {type: string, pattern: '^"'}}
-            Cache-Control: &immutable {required: true, schema: {type: string, pattern: '^(public|private), max-age=\d+, immutable$'}}
+            Cache-Control: &immutable {required: true, schema: {type: string, pattern: '^(public|private), max-age=\d+, immutable, must-revalidate$'}}
             Server-Timing: {description: Only with X-Request-Id or traceparent, schema: {type: string}}
             Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
           content: {video/*: &binary {schema: {type: string, format: binary}}, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}

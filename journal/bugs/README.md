@@ -68,6 +68,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [A lack of memory in `accept` ended a node](http/accept-error-ended-node.md)
 - [A client without a token held admin connections](http/admin-write-timeout.md)
+- [A shared cache served a deleted video beyond `http.cache_max_age`](http/cache-served-deleted-video-stale.md)
 - [curl repeated an upload whose connection was closed](http/closed-upload-was-resent.md)
 - [Waiting cold reads kept hot reads out](http/cold-reads-held-every-connection.md)
 - [Declarations of a whole or a partial body](http/declared-upload-parts.md)

@@ -25,7 +25,7 @@ func TestReadWholeVideo(t *testing.T) {
 		for _, sizeBytes := range []int{1, 8300, videoid.ChunkBytes, videoid.ChunkBytes + 1, 3*videoid.ChunkBytes + 70_000} {
 			path, content := fixture.addVideo(sizeBytes)
 			expectedFields := []string{
-				fmt.Sprint("Content-Length: ", sizeBytes), "Accept-Ranges: bytes", "Cache-Control: public, max-age=90, immutable",
+				fmt.Sprint("Content-Length: ", sizeBytes), "Accept-Ranges: bytes", "Cache-Control: public, max-age=90, immutable, must-revalidate",
 				"Content-Type: application/octet-stream", "X-Content-Type-Options: nosniff",
 			}
 			head := fixture.sendRequest("HEAD", path, nil)

@@ -11,9 +11,11 @@ type cachePolicy struct {
 	directives string
 }
 
-// SetCacheMaxAge replaces Options.CacheMaxAge for later responses.
+// SetCacheMaxAge replaces Options.CacheMaxAge for later responses. Without must-revalidate, a cache may serve a deleted
+// video beyond maxAge for as long as its origin fails (RFC 9111, section 4.2.4).
 func (server *Server) SetCacheMaxAge(maxAge time.Duration) {
-	server.caching.Store(&cachePolicy{maxAge, fmt.Sprintf("public, max-age=%d, immutable", int64(maxAge.Seconds()))})
+	directives := fmt.Sprintf("public, max-age=%d, immutable, must-revalidate", int64(maxAge.Seconds()))
+	server.caching.Store(&cachePolicy{maxAge, directives})
 }
 
 // SetMaxUploadBytes replaces Options.MaxUploadBytes. An upload in progress keeps its limit.

@@ -32,7 +32,7 @@ func TestReadWithRequestIDReportsItsSource(t *testing.T) {
 	readVideo := func(path, expectedSource string) {
 		t.Helper()
 		actual := fixture.sendRequest(http.MethodGet, path, nil, "X-Request-Id: a-1")
-		expectStatus(t, actual, http.StatusOK, "X-Request-Id: a-1", "Cache-Control: private, max-age=60, immutable")
+		expectStatus(t, actual, http.StatusOK, "X-Request-Id: a-1", "Cache-Control: private, max-age=60, immutable, must-revalidate")
 		expectTiming(t, actual, expectedSource)
 	}
 	readVideo(replicaPath, "replica")
@@ -43,7 +43,7 @@ func TestReadWithRequestIDReportsItsSource(t *testing.T) {
 	}))
 	readVideo(coldPath+"?parser=general", "rebuild")
 	expectStatus(t, fixture.sendRequest(http.MethodGet, coldPath, nil), http.StatusOK,
-		"X-Request-Id: ", "Server-Timing: ", "Cache-Control: public, max-age=60, immutable")
+		"X-Request-Id: ", "Server-Timing: ", "Cache-Control: public, max-age=60, immutable, must-revalidate")
 	fixture.backend.isUnavailable.Store(true)
 	failed := fixture.sendRequest(http.MethodGet, failingPath, nil, "X-Request-Id: a-2")
 	expectProblem(t, failed, http.StatusServiceUnavailable, "unreachable", "X-Request-Id: a-2")
