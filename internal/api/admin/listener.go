@@ -13,8 +13,6 @@ import (
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 )
 
-const wrongSchemeResponse = "HTTP/1.0 400 Bad Request\r\n\r\nthis port serves HTTPS: use an https:// URL\n"
-
 // WrapListener lets the result of NewServer see the framing fields that net/http discards. It belongs above TLS.
 func WrapListener(listener net.Listener) net.Listener { return framingListener{listener} }
 
@@ -39,7 +37,11 @@ func (connection *framingConn) Read(buffer []byte) (int, error) {
 	connection.scanner.scanInput(buffer[:byteCount])
 	// net/http sends such a response only on a bare *tls.Conn.
 	if recordError, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordError.Conn != nil {
-		_, _ = io.WriteString(recordError.Conn, wrongSchemeResponse)
+		response := "HTTP/1.0 400 Bad Request\r\n\r\n"
+		if !httpserver.IsHeadRequest(recordError.RecordHeader[:]) {
+			response += "this port serves HTTPS: use an https:// URL\n"
+		}
+		_, _ = io.WriteString(recordError.Conn, response)
 		_ = recordError.Conn.Close()
 	}
 	return byteCount, err

@@ -39,8 +39,12 @@ func limitHeaderSize(next http.Handler) http.Handler {
 			}
 		}
 		if sizeBytes > maxHeaderBytes {
+			status := http.StatusRequestHeaderFieldsTooLarge
+			if len(request.RequestURI) > maxHeaderBytes {
+				status = http.StatusRequestURITooLong
+			}
 			writer.Header().Set("Connection", "close")
-			httputil.WriteProblem(writer, http.StatusRequestHeaderFieldsTooLarge,
+			httputil.WriteProblem(writer, status,
 				fmt.Sprintf("request line and header are too large: sizeBytes=%d maxBytes=%d", sizeBytes, maxHeaderBytes))
 			return
 		}

@@ -66,3 +66,10 @@ func TestServerLimitsTheHeaderTo16KiB(t *testing.T) {
 		}
 	}
 }
+
+func TestServerRefusesALongTargetWith414(t *testing.T) {
+	response := exchangeWithServer(t, "GET /metrics?"+strings.Repeat("a", 17_000)+" HTTP/1.1\r\nHost: a\r\n\r\n", 0)
+	if !strings.HasPrefix(response, "HTTP/1.1 414") {
+		t.Errorf("expectedStatus=414 response=%.40q", response)
+	}
+}

@@ -94,7 +94,9 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		status         int
 	}{
 		{formatRequest("GET", path, "Cookie: "+strings.Repeat("a", padding+1)), "maxBytes=16384", 431},
-		{"GET /" + strings.Repeat("a", 1<<20), "maxBytes=16384", 431},
+		{"GET /" + strings.Repeat("a", 1<<20), "maxBytes=16384", 414},
+		{"GET http://test" + path + " HTTP/1.1\r\n\r\nHost: test\r\n", "Host", 400},
+		{"GET http://test" + path + " HTTP/1.1\r\nHost: a b\r\n\r\n", "Host", 400},
 		{"nonsense\r\n\r\n", "malformed", 400},
 		{"\x16\x03\x01\x02\x00\x01\n", "malformed", 400},
 		{"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "use HTTP/1.1", 400},
@@ -107,6 +109,36 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	} {
 		client := fixture.dialRaw(testCase.request)
 		expectProblem(t, client.readReply("GET"), testCase.status, testCase.cause)
+		client.expectEOF()
+	}
+}
+
+func TestAbsoluteTargetWithHostIsServed(t *testing.T) {
+	fixture := startFixture(t, Options{})
+	path, _ := fixture.addVideo(10)
+	for _, request := range []string{formatRequest("GET", "http://other"+path), "GET http://other" + path + " HTTP/1.0\r\n\r\n"} {
+		expectStatus(t, fixture.dialRaw(request).readReply("GET"), http.StatusOK)
+	}
+}
+
+func TestRefusedHeadHasNoBody(t *testing.T) {
+	plain := startFixture(t, Options{})
+	limited := startFixture(t, Options{MaxConnections: 1})
+	limited.dialRaw(formatRequest("GET", healthPath)).readReply("GET")
+	for _, testCase := range []struct {
+		fixture        *fixture
+		request        string
+		expectedStatus int
+	}{
+		{plain, formatRequest("HEAD", healthPath, "Expect: other"), 417},
+		{plain, formatRequest("HEAD", healthPath, "Host: other"), 400},
+		{plain, formatRequest("HEAD", "/"+strings.Repeat("a", httpserver.MaxHeaderBytes)), 414},
+		{plain, formatRequest("HEAD", healthPath, "Cookie: "+strings.Repeat("a", httpserver.MaxHeaderBytes)), 431},
+		{limited, formatRequest("HEAD", videoPathPrefix+"a"), 503},
+		{startTLSFixture(t, Options{}), formatRequest("HEAD", healthPath), 400},
+	} {
+		client := testCase.fixture.dialRaw(testCase.request)
+		expectStatus(t, client.readReply("HEAD"), testCase.expectedStatus)
 		client.expectEOF()
 	}
 }

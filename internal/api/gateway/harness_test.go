@@ -350,7 +350,7 @@ func expectStatus(t *testing.T, actual reply, expectedStatus int, expectedFields
 	if actual.StatusCode != expectedStatus {
 		t.Fatalf("actualStatus=%d expectedStatus=%d body=%.200q", actual.StatusCode, expectedStatus, actual.body)
 	}
-	for _, field := range append(expectedFields, "Access-Control-Allow-Origin: *") {
+	for _, field := range append(expectedFields, "Access-Control-Allow-Origin: *", "Cross-Origin-Resource-Policy: cross-origin") {
 		if name, expected, _ := strings.Cut(field, ": "); actual.Header.Get(name) != expected {
 			t.Errorf("field=%s actual=%q expected=%q", name, actual.Header.Get(name), expected)
 		}

@@ -137,6 +137,7 @@ func NewServer(options Options) *Server {
 		CommonHeader: http.Header{
 			"Access-Control-Allow-Origin":   {"*"},
 			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},
+			"Cross-Origin-Resource-Policy":  {"cross-origin"}, // for a page with require-corp, whose <video> sends no Origin
 		},
 		OnRefusal:      server.countRefusal,
 		MaxConnections: cmp.Or(options.MaxConnections, defaultMaxConnections),

@@ -164,7 +164,8 @@ func (connection *connection) performHandshake() error {
 	})
 	err := sender.stream.Handshake()
 	if recordError, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordError.Conn != nil {
-		connection.refuseRequest(nil, http.StatusBadRequest, "this port serves HTTPS: use an https:// URL")
+		const detail = "this port serves HTTPS: use an https:// URL"
+		connection.refuseRequest(nil, refusal{http.StatusBadRequest, detail, IsHeadRequest(recordError.RecordHeader[:])})
 		return nil
 	}
 	connection.stream, connection.input.source, connection.writer.sender = sender.stream, sender.stream, sender

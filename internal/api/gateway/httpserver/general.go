@@ -24,9 +24,9 @@ const MaxHeaderBytes = 16 << 10
 
 // serveGeneralRequest serves one request that net/http parses.
 func (connection *connection) serveGeneralRequest() {
-	request, status, detail := connection.readGeneralRequest()
+	request, reason := connection.readGeneralRequest()
 	if request == nil {
-		connection.refuseRequest(nil, status, detail)
+		connection.refuseRequest(nil, reason)
 		return
 	}
 	writer := &connection.writer
@@ -64,29 +64,64 @@ func (connection *connection) serveGeneralRequest() {
 	writer.isHTTP10 = false
 }
 
-// readGeneralRequest returns a request, or the status and the detail of its refusal.
-func (connection *connection) readGeneralRequest() (*http.Request, int, string) {
+// refusal is the response to a request that reaches no handler.
+type refusal struct {
+	status int
+	detail string
+	isHead bool
+}
+
+// IsHeadRequest reports whether input, the first bytes of a request that may be malformed, has the method HEAD.
+func IsHeadRequest(input []byte) bool { return bytes.HasPrefix(input, []byte("HEAD ")) }
+
+// readGeneralRequest returns a request or its refusal.
+func (connection *connection) readGeneralRequest() (*http.Request, refusal) {
 	timeout := connection.server.options.Timeouts.Header
 	_ = connection.stream.SetReadDeadline(time.Now().Add(timeout))
 	input := &connection.input
 	buffered, _ := connection.reader.Peek(connection.reader.Buffered()) // Buffered bytes need no I/O.
 	input.isLimited, input.header, input.headerErr = true, bytes.Clone(buffered), nil
 	request, err := parseGeneralRequest(connection.reader)
-	isReusable, framingErr := CheckFraming(input.header)
+	header := input.header
 	input.isLimited, input.header = false, nil
+	isReusable, framingErr := CheckFraming(header)
+	isHead := IsHeadRequest(header)
+	isTooLarge := err != nil && errors.Is(input.headerErr, errHeaderTooLarge)
 	switch {
-	case err != nil && errors.Is(input.headerErr, errHeaderTooLarge):
-		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("request line and header are too large: maxBytes=%d", MaxHeaderBytes)
+	case isTooLarge && !bytes.ContainsRune(header, '\n'):
+		return nil, refusal{http.StatusRequestURITooLong, fmt.Sprintf("request target is too long: maxBytes=%d", MaxHeaderBytes), isHead}
+	case isTooLarge:
+		detail := fmt.Sprintf("request line and header are too large: maxBytes=%d", MaxHeaderBytes)
+		return nil, refusal{http.StatusRequestHeaderFieldsTooLarge, detail, isHead}
 	case err != nil && errors.Is(input.headerErr, os.ErrDeadlineExceeded):
-		return nil, http.StatusRequestTimeout, fmt.Sprintf("request header is incomplete: timeout=%s", timeout)
+		return nil, refusal{http.StatusRequestTimeout, fmt.Sprintf("request header is incomplete: timeout=%s", timeout), isHead}
 	case framingErr != nil || err != nil:
-		return nil, http.StatusBadRequest, fmt.Sprintf("malformed request: %.200v", cmp.Or(framingErr, err))
+		return nil, refusal{http.StatusBadRequest, fmt.Sprintf("malformed request: %.200v", cmp.Or(framingErr, err)), isHead}
+	case request.URL.Host != "" && request.ProtoMinor > 0 && !hasValidHostField(header):
+		return nil, refusal{http.StatusBadRequest, "malformed request: " + errInvalidHost.Error(), isHead}
 	}
 	request.Close = request.Close || !isReusable
 	if expectation := request.Header.Get("Expect"); expectation != "" && !strings.EqualFold(expectation, "100-continue") {
-		return nil, http.StatusExpectationFailed, "the only supported expectation is 100-continue"
+		return nil, refusal{http.StatusExpectationFailed, "the only supported expectation is 100-continue", isHead}
 	}
-	return request, 0, ""
+	return request, refusal{}
+}
+
+var errInvalidHost = errors.New("missing or invalid Host header")
+
+// hasValidHostField needs the received bytes, because http.ReadRequest discards the field if the target has a host.
+func hasValidHostField(header []byte) bool {
+	for line := range bytes.Lines(header) {
+		name, value, hasColon := bytes.Cut(line, []byte(":"))
+		if !hasColon { // The fields have ended: the request line has the colon of its scheme or port.
+			break
+		}
+		if isFieldName(name, "host") {
+			host := string(bytes.TrimSpace(value))
+			return host != "" && httpguts.ValidHostHeader(host)
+		}
+	}
+	return false
 }
 
 // parseGeneralRequest is http.ReadRequest with the checks that only net/http's server makes.
@@ -103,7 +138,7 @@ func parseGeneralRequest(reader *bufio.Reader) (*http.Request, error) {
 		return nil, errors.New("the request target has a fragment")
 	}
 	if (request.Host == "" && request.ProtoMinor > 0) || !httpguts.ValidHostHeader(request.Host) {
-		return nil, errors.New("missing or invalid Host header")
+		return nil, errInvalidHost
 	}
 	for name := range request.Header {
 		if !httpguts.ValidHeaderFieldName(name) {
@@ -114,12 +149,12 @@ func parseGeneralRequest(reader *bufio.Reader) (*http.Request, error) {
 }
 
 // refuseRequest sends a problem document, after which the connection closes.
-func (connection *connection) refuseRequest(request *http.Request, status int, detail string) {
-	connection.server.options.OnRefusal(status, request)
+func (connection *connection) refuseRequest(request *http.Request, reason refusal) {
+	connection.server.options.OnRefusal(reason.status, request)
 	connection.writer.isClosing, connection.hasUnreadInput = true, true
 	response := &bufferedResponse{header: http.Header{}}
-	httputil.WriteProblem(response, status, detail)
-	response.send(&connection.writer, false)
+	httputil.WriteProblem(response, reason.status, reason.detail)
+	response.send(&connection.writer, reason.isHead)
 }
 
 // requestBody sends "100 Continue" at its first Read.

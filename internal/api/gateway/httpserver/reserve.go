@@ -23,7 +23,9 @@ func (connection *connection) serveAboveLimit() {
 		connection.serveGeneralRequest()
 		return
 	}
-	connection.refuseRequest(request, http.StatusServiceUnavailable, fmt.Sprintf("too many connections: http.max_connections=%d", server.options.MaxConnections))
+	buffered, _ := connection.reader.Peek(connection.reader.Buffered()) // Buffered bytes need no I/O.
+	detail := fmt.Sprintf("too many connections: http.max_connections=%d", server.options.MaxConnections)
+	connection.refuseRequest(request, refusal{http.StatusServiceUnavailable, detail, IsHeadRequest(buffered)})
 }
 
 // peekRequest consumes no input. It returns nil unless a valid header fits the input buffer and arrives before the read deadline.
