@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -219,6 +220,9 @@ func (node *Node) Run() {
 
 // SetRepairRate replaces Options.RepairBytesPerSecond.
 func (node *Node) SetRepairRate(bytesPerSecond int64) { node.repairer.SetRate(bytesPerSecond) }
+
+// GetHeadLayout returns the layout of the heads that this node writes and reads. It takes no lock.
+func (node *Node) GetHeadLayout() head.Layout { return node.Local.GetHeadLayout() }
 
 // SetScrubInterval replaces Options.ScrubInterval.
 func (node *Node) SetScrubInterval(interval time.Duration) { node.repairer.SetScrubInterval(interval) }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/clock"
@@ -62,6 +63,7 @@ type Store struct {
 	leases   *leaseTable
 	drops    *dropFence
 
+	headLayout      atomic.Pointer[head.Layout]
 	tombstoneWrites *semaphore.Weighted
 	fragmentIndexes fragmentIndexTable
 	runningDrops    sync.Map // The lease of each drop in progress, by a pointer to its keys.
@@ -79,6 +81,7 @@ func Open(options Options) (*Store, error) {
 	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
 	local.tombstoneWrites = semaphore.NewWeighted(maxTombstoneWriteCount)
 	local.lostAt.Store(new(time.Now()))
+	local.headLayout.Store(&head.Layout{})
 	local.retryLog.Interval = time.Minute
 	var err error
 	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network.GetView()); err != nil {
