@@ -1,0 +1,108 @@
+package latency
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// SlowResponseDelay is the age at which a request is hedged although its source is working on it. It is the latency
+	// target of a cold read: a shorter delay would duplicate cold reads that make normal progress.
+	SlowResponseDelay = 200 * time.Millisecond
+	// interimMargin, plus the typical latency, is the time after which a working source sends an interim response.
+	interimMargin = 4 * time.Millisecond
+	// lostHedgeUseCount is the charge for a hedge that did not answer first. If all lose, 1% of the requests are hedged.
+	lostHedgeUseCount = 10
+	// A check that is late by more than 1/maxLagDivisor of the request's age shows that the caller itself was stalled.
+	maxLagDivisor = 4
+)
+
+// hedgeLimit's burst covers the requests that are waiting for a machine when it stops.
+var hedgeLimit = BudgetLimit{BurstCount: 256, RequestsPerUse: 10, RefillInterval: 20 * time.Millisecond}
+
+// hedgeCause selects a budget. Hedges of slow responses often lose, because both wait for one rebuild, and that must not
+// stop those of silent sources.
+type hedgeCause uint8
+
+const (
+	causeSilence hedgeCause = iota
+	causeSlowResponse
+	hedgeCauseCount
+)
+
+// GetInterimDelay returns the time after which a source that is still working on a request should say so.
+func (model *Model) GetInterimDelay() time.Duration {
+	return min(interimMargin+model.GetTypicalLatency(), SlowResponseDelay).Truncate(time.Millisecond)
+}
+
+// Watch decides when one request is hedged. Unlike the other types, it is not safe for concurrent use.
+type Watch struct {
+	choice        Choice
+	index         int
+	fixedDelay    time.Duration
+	sentAt, dueAt time.Duration
+	cause         hedgeCause
+}
+
+// StartWatch takes a request to the source at index, and returns the time until the first call of CheckHedge. If fixedDelay
+// is positive, the request is hedged at that age, whatever its source does.
+func (choice Choice) StartWatch(index int, fixedDelay, now time.Duration) (watch Watch, delay time.Duration) {
+	model := choice.Sources[index].model
+	for cause := range model.hedgeBudgets {
+		model.hedgeBudgets[cause].RecordRequest(hedgeLimit, now)
+	}
+	watch = Watch{choice: choice, index: index, fixedDelay: fixedDelay, sentAt: now}
+	delay = cmp.Or(fixedDelay, model.getSilenceDelay())
+	watch.dueAt = now + delay
+	return watch, delay
+}
+
+// getSilenceDelay is the time without any response after which a request is hedged.
+func (model *Model) getSilenceDelay() time.Duration {
+	if model.GetTypicalLatency() == 0 {
+		return SlowResponseDelay
+	}
+	return model.getLateLimit()
+}
+
+// CheckHedge takes a request that has no final response yet. It returns the index of the source that must get the hedge
+// now, or else NoIndex and the time until the next call. isProcessing says that the request has had an interim response.
+//
+// A request is hedged if its source is silent, or after SlowResponseDelay. It is not hedged while the caller may be at
+// fault: if this call is late, or if no other source is expected to answer sooner.
+func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex int, delay time.Duration) {
+	source, age := watch.choice.Sources[watch.index], now-watch.sentAt
+	model := source.model
+	silenceDelay := model.getSilenceDelay()
+	slowDelay := cmp.Or(watch.fixedDelay, max(SlowResponseDelay, silenceDelay))
+	silence := age
+	if isProcessing {
+		silence = source.GetSilence(now) // Other requests show whether it has stopped since.
+	}
+	isSilent := watch.fixedDelay == 0 && silence >= silenceDelay
+	watch.cause, delay = causeSlowResponse, max(silenceDelay, age/2)
+	if isSilent {
+		watch.cause = causeSilence
+	}
+	switch {
+	case (now-watch.dueAt)*maxLagDivisor > age: // The response may have arrived, and be unread.
+		delay = silenceDelay / 2
+	case isSilent || age >= slowDelay:
+		hedgeIndex = watch.choice.Select(watch.index, now)
+		if hedgeIndex != watch.index && watch.choice.Sources[hedgeIndex].PredictLatency(now) <= age/2 &&
+			model.hedgeBudgets[watch.cause].TryUse(hedgeLimit, now) {
+			return hedgeIndex, 0
+		}
+	case isProcessing:
+		delay = min(delay, slowDelay-age)
+	default: // The typical latency has grown.
+		delay = min(max(silenceDelay-age, silenceDelay/2), slowDelay-age)
+	}
+	watch.dueAt = now + delay
+	return NoIndex, delay
+}
+
+// RecordLoss takes a hedge whose original request was answered first. Such hedges use up the budget ten times as fast.
+func (watch *Watch) RecordLoss(now time.Duration) {
+	watch.choice.Sources[watch.index].model.hedgeBudgets[watch.cause].chargeUses(lostHedgeUseCount-1, hedgeLimit, now)
+}

@@ -1,0 +1,170 @@
+package latency
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// AvoidancePeriod is how long a source is ordered last after a failure.
+	AvoidancePeriod = 5 * time.Second
+	// probeInterval is the silence after which a source is probed, and the shortest time between its probes.
+	probeInterval = 250 * time.Millisecond
+	// halfLife is that of a mean without new samples, so a source that nobody asks is tried again.
+	halfLife = 2 * time.Second
+	// minSampleWeight is the weight of a sample that follows the previous one at once. The weight grows with the gap.
+	minSampleWeight = 1.0 / 8
+	// maxSample bounds the time for which one stall keeps requests away from a source that has recovered.
+	maxSample = time.Second
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Machine is the estimate that several sources share because they run on one machine. The zero value is ready.
+type Machine struct {
+	meanNanoseconds atomic.Int64
+	sampledAt       instant
+	silentSince     instant // the first request since the last response
+}
+
+func (machine *Machine) computeDecay(now time.Duration) float64 {
+	return math.Exp2(-float64(machine.sampledAt.getAge(now, never)) / float64(halfLife))
+}
+
+func (machine *Machine) addSample(sample, now time.Duration) {
+	weight := max(1-machine.computeDecay(now), minSampleWeight)
+	machine.meanNanoseconds.Store(int64((1-weight)*float64(machine.meanNanoseconds.Load()) + weight*float64(min(sample, maxSample))))
+	machine.sampledAt.setTime(now)
+}
+
+// predictLatency returns at least floor.
+func (machine *Machine) predictLatency(floor, now time.Duration) time.Duration {
+	prediction := max(floor, machine.silentSince.getAge(now, 0))
+	if mean := time.Duration(machine.meanNanoseconds.Load()); mean > prediction {
+		prediction = max(prediction, time.Duration(float64(mean)*machine.computeDecay(now)))
+	}
+	return prediction
+}
+
+// Source is one process that can answer requests.
+type Source struct {
+	model   *Model
+	own     Machine
+	machine *Machine // own, unless it is shared
+	probe   func()
+
+	openCount                       atomic.Int64
+	respondedAt, failedAt, probedAt instant
+}
+
+// NewSource adds a source to the model. machine is nil unless other sources share it.
+//
+// A silent source gets no requests, so only a probe can end its silence. Select and Rank call probe for that, which must
+// not block. It may be nil if the caller has other traffic to the source, such as pings.
+func (model *Model) NewSource(machine *Machine, probe func()) *Source {
+	source := &Source{model: model, machine: machine, probe: probe}
+	if machine == nil {
+		source.machine = &source.own
+	}
+	model.sourceCount.Add(1)
+	return source
+}
+
+// AssignMachines returns the argument of NewSource for each of hostNames. If all names are equal, as in a local cluster,
+// each source is its own machine.
+func AssignMachines(hostNames []string) []*Machine {
+	machines, machineByName := make([]*Machine, len(hostNames)), map[string]*Machine{}
+	for index, name := range hostNames {
+		if machineByName[name] == nil {
+			machineByName[name] = new(Machine)
+		}
+		machines[index] = machineByName[name]
+	}
+	if len(machineByName) == 1 || len(machineByName) == len(hostNames) {
+		clear(machines)
+	}
+	return machines
+}
+
+// AddOpenRequests takes 1 at the start of any request, and -1 at its end.
+func (source *Source) AddOpenRequests(count int64) {
+	source.openCount.Add(count)
+	source.model.openCount.Add(count)
+}
+
+// RecordRequest takes a request that a working source answers at once, if only with an interim response. The source is
+// silent from now until its next response, even if the request is canceled.
+func (source *Source) RecordRequest(now time.Duration) {
+	source.own.silentSince.setTimeIfUnset(now)
+	source.machine.silentSince.setTimeIfUnset(now)
+}
+
+// RecordResponse takes any bytes from the source.
+func (source *Source) RecordResponse(now time.Duration) {
+	source.respondedAt.setTime(now)
+	source.own.silentSince.clearTime()
+	source.machine.silentSince.clearTime()
+}
+
+// RecordLatency is RecordResponse for the first response to a request of RecordRequest. latency excludes any time for
+// which the source is known to have waited for others.
+func (source *Source) RecordLatency(latency, now time.Duration) {
+	latency = max(latency, 0)
+	source.RecordResponse(now)
+	source.own.addSample(latency, now)
+	if source.machine != &source.own {
+		source.machine.addSample(latency, now)
+	}
+	source.model.typical.AddSample(latency, latency)
+}
+
+// RecordFailure orders the source last for AvoidancePeriod.
+func (source *Source) RecordFailure(now time.Duration) { source.failedAt.setTime(now) }
+
+// HasRespondedWithin reports whether the last response is younger than period.
+func (source *Source) HasRespondedWithin(period, now time.Duration) bool {
+	return source.respondedAt.getAge(now, never) < period
+}
+
+// HasFailed reports whether the last failure is younger than AvoidancePeriod.
+func (source *Source) HasFailed(now time.Duration) bool {
+	return source.failedAt.getAge(now, never) < AvoidancePeriod
+}
+
+// GetSilence returns the age of the first request since the source's last response, or 0.
+func (source *Source) GetSilence(now time.Duration) time.Duration {
+	return source.own.silentSince.getAge(now, 0)
+}
+
+// PredictLatency returns the largest of the typical latency, and of the decayed mean and the silence of the source and of its machine.
+func (source *Source) PredictLatency(now time.Duration) time.Duration {
+	return source.predictLatency(source.model.GetTypicalLatency(), now)
+}
+
+func (source *Source) predictLatency(floor, now time.Duration) time.Duration {
+	prediction := source.own.predictLatency(floor, now)
+	if source.machine != &source.own {
+		prediction = source.machine.predictLatency(prediction, now)
+	}
+	return prediction
+}
+
+// getLongestSilence includes the silence of the source's machine.
+func (source *Source) getLongestSilence(now time.Duration) time.Duration {
+	return max(source.GetSilence(now), source.machine.silentSince.getAge(now, 0))
+}
+
+func (source *Source) isAboveLoadBound() bool {
+	openCount := source.openCount.Load()
+	return openCount >= maxExcessOpenCount &&
+		openCount >= source.model.openCount.Load()*5/4/source.model.sourceCount.Load()+maxExcessOpenCount
+}
+
+// ProbeIfSilent calls the probe of NewSource if one is due.
+func (source *Source) ProbeIfSilent(now time.Duration) {
+	if source.probe != nil && source.getLongestSilence(now) >= probeInterval && source.probedAt.getAge(now, never) >= probeInterval {
+		source.probedAt.setTime(now)
+		source.probe()
+	}
+}
