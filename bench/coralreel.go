@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
@@ -76,9 +75,6 @@ func (c *comparison) startCoralreel(ctx context.Context, r row, current *measure
 	}
 	s.target.Token = state.Token
 	for _, node := range state.Nodes {
-		if r.usesTLS {
-			node.URL = strings.Replace(node.URL, "http:", "https:", 1)
-		}
 		s.target.Nodes = append(s.target.Nodes, loadgen.Node{Name: node.Name, Region: node.Region, URL: node.URL, AdminURL: node.AdminURL})
 	}
 	batch := loadgen.Batch{Target: s.target, Library: library, Concurrency: getConcurrency(library, smallWriteConcurrency), Logger: c.logger}

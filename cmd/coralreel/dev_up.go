@@ -54,6 +54,7 @@ every region. An existing DIR is reopened with its stored data, shape and settin
 	flagSet.Var(&options.RegionBandwidth, "region-bandwidth", "limit of each direction of each link between regions, such as 200Mbit")
 	flagSet.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each process uses 4 (0 picks a free range)")
 	flagSet.StringVar(&options.AuthorityDirectory, "authority", "", authorityFlagUsage)
+	flagSet.BoolVar(&options.UsesTLS, "tls", false, "serve the video API over HTTPS, under the cluster's CA")
 	flagSet.StringArrayVar(&options.Settings, "set", nil, "setting of every process, as `KEY=VALUE` (repeatable)")
 	flagSet.BoolVar(&options.S3.IsEnabled, "s3", false, "also start coralreel-s3, from beside this executable or from PATH")
 	flagSet.StringVar(&options.S3.Database, "s3-database", "", "`URL` of a PostgreSQL database for the S3 index (default: embedded)")
@@ -109,7 +110,7 @@ func warnAboutStoredShape(command *cobra.Command, directory string) {
 	if _, err := devcluster.Open(directory); err != nil {
 		return
 	}
-	for _, name := range []string{"nodes-per-region", "controllers-per-region", "capacity-disks", "region-rtt", "base-port", "authority"} {
+	for _, name := range []string{"nodes-per-region", "controllers-per-region", "capacity-disks", "region-rtt", "base-port", "authority", "tls"} {
 		if command.Flags().Changed(name) {
 			command.PrintErrf("--%s is ignored: the cluster in %s keeps the value that it was created with.\n", name, directory)
 		}
@@ -144,6 +145,9 @@ func printClusterSummary(output io.Writer, state devcluster.State, directory str
 	}
 	fmt.Fprintf(output, "%d nodes and %d controllers are ready after %.1f s.\n", len(state.Nodes), len(state.Controllers), elapsed.Seconds())
 	fmt.Fprintf(output, "  Video API  %s\n", state.Nodes[0].URL)
+	if state.CAFile != "" {
+		fmt.Fprintf(output, "  CA         %s\n", state.CAFile)
+	}
 	fmt.Fprintf(output, "  Admin      %s, also the dashboard\n", state.Nodes[0].AdminURL)
 	fmt.Fprintf(output, "  Token      in %s, with every node's URL\n", filepath.Join(directory, "cluster.json"))
 	fmt.Fprintf(output, "  Logs       %s\n", filepath.Join(directory, "logs"))

@@ -29,6 +29,7 @@ type target struct {
 	AdminEndpoints []string
 	Token          string
 	Directory      string       // of a local cluster; empty for any other
+	CAFile         string       // of a local cluster that serves TLS
 	Nodes          []targetNode // known for a local cluster, and after discovery
 }
 
@@ -105,6 +106,9 @@ func (flags *targetFlags) resolve() (target, error) {
 		return resolved, nil
 	}
 	local, err := readLocalTarget(resolveDirectory(flags.directory))
+	if err == nil && caPath == "" && local.CAFile != "" {
+		err = trustCAFile(local.CAFile)
+	}
 	if err != nil {
 		return target{}, err
 	}
@@ -161,7 +165,7 @@ func readLocalTarget(directory string) (target, error) {
 			nodes = append(nodes, targetNode{Name: node.Name, Region: node.Region, URL: node.URL, AdminURL: node.AdminURL})
 		}
 	}
-	return target{Token: state.Token, Directory: directory}.withNodes(nodes), nil
+	return target{Token: state.Token, Directory: directory, CAFile: state.CAFile}.withNodes(nodes), nil
 }
 
 // withNodes returns t with its endpoints replaced by those of nodes.

@@ -72,11 +72,11 @@ func (m *manifest) buildTopology() provision.Topology {
 func describeNode(p *process) provision.Node {
 	directories := relativeLayout.getDataDirectories(p)
 	return provision.Node{
-		Process: describeProcess(p, nodeExternalOffset, config.Values{
+		Process: describeProcess(p, nodeExternalOffset, addTLSSettings(p, config.Values{
 			"http.listen_address":    p.getAddress(nodePublicOffset),
 			"admin.listen_address":   p.getAddress(nodeAdminOffset),
 			"network.listen_address": p.getAddress(nodeRPCOffset),
-		}),
+		})),
 		Machine:             p.Name,
 		FastDirectories:     directories[:1],
 		CapacityDirectories: directories[1:],

@@ -10,6 +10,7 @@
 //	deployment/    output of package provision
 //	data/NAME/     fast and capacity directories, or a controller's data directory
 //	logs/NAME.log  stdout and stderr
+//	tls/           the certificate of the public listeners, if they serve TLS
 //	run/           PID files, locks, disk faults and the input of the simulator (netsim.Config)
 //
 // Invariants: files change and processes start or stop only under run/cluster.lock,
@@ -55,6 +56,7 @@ type manifest struct {
 	Settings          config.Values    `json:"settings"` // every value is a string
 	Cuts              netsim.Cuts      `json:"cuts"`
 	CapacityDiskCount int              `json:"capacity_disk_count,omitempty"` // of a new node
+	UsesTLS           bool             `json:"tls,omitempty"`                 // of a new node
 	Processes         []*process       `json:"processes"`
 	S3                *s3Manifest      `json:"s3,omitempty"`
 }
@@ -66,6 +68,7 @@ type process struct {
 	Region            int         `json:"region"`                        // unused for the simulator
 	Port              int         `json:"port"`                          // the first of portsPerProcess
 	CapacityDiskCount int         `json:"capacity_disk_count,omitempty"` // of a node; 0: one
+	UsesTLS           bool        `json:"tls,omitempty"`                 // on the public listener of a node
 	// FormatFlag permits the process to format its empty directories. It is set only
 	// by creation and by Wipe, and is cleared once the directories have content.
 	FormatFlag string `json:"format_flag,omitempty"`
@@ -75,7 +78,7 @@ type process struct {
 // newManifest numbers the nodes first, so that the first node has the base port.
 func newManifest(options Options, basePort, simulatorCount int) *manifest {
 	m := &manifest{Version: manifestVersion, BasePort: basePort, RoundTrip: options.RegionRoundTrip, Bandwidth: options.RegionBandwidth}
-	m.CapacityDiskCount = options.CapacityDiskCount
+	m.CapacityDiskCount, m.UsesTLS = options.CapacityDiskCount, options.UsesTLS
 	for region := range regionNames {
 		m.addProcesses(kindNode, region, options.NodesPerRegion)
 	}
@@ -98,7 +101,10 @@ func (m *manifest) addProcesses(kind processKind, region, count int) []*process 
 	firstIndex := len(selectRegion(selectKind(m.Processes, kind), region))
 	for index := firstIndex; index < firstIndex+count; index++ {
 		name := fmt.Sprintf("%s-%d", prefix, index)
-		m.Processes = append(m.Processes, &process{Name: name, Kind: kind, CapacityDiskCount: m.CapacityDiskCount, Region: region, Port: m.getNextPort(), FormatFlag: initializeFlag})
+		m.Processes = append(m.Processes, &process{
+			Name: name, Kind: kind, CapacityDiskCount: m.CapacityDiskCount, UsesTLS: m.UsesTLS && kind == kindNode,
+			Region: region, Port: m.getNextPort(), FormatFlag: initializeFlag,
+		})
 	}
 	return m.Processes[len(m.Processes)-count:]
 }

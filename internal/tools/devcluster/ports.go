@@ -45,8 +45,14 @@ const (
 func formatAddress(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }
 
 func (p *process) getAddress(offset int) string { return formatAddress(p.Port + offset) }
-func (p *process) getURL() string               { return "http://" + p.getAddress(nodePublicOffset) }
 func (p *process) getAdminURL() string          { return "http://" + p.getAddress(nodeAdminOffset) }
+
+func (p *process) getURL() string {
+	if p.UsesTLS {
+		return "https://" + p.getAddress(nodePublicOffset)
+	}
+	return "http://" + p.getAddress(nodePublicOffset)
+}
 
 // getMetricsAddress returns a controller's metrics address. All its ports are taken on loopbackHost.
 func (p *process) getMetricsAddress() string {

@@ -27,6 +27,10 @@ func (c *Cluster) probeRegions(ctx context.Context, nodes []*process) error {
 	if err != nil {
 		return err
 	}
+	client, err := c.NewHTTPClient()
+	if err != nil {
+		return err
+	}
 	var uploaders []*process
 	for region := range regionNames {
 		regionNodes := selectRegion(nodes, region)
@@ -35,20 +39,22 @@ func (c *Cluster) probeRegions(ctx context.Context, nodes []*process) error {
 	return forEachProcess(ctx, uploaders, maxConcurrentRequests, func(ctx context.Context, uploader *process) error {
 		readers := selectRegion(nodes, (uploader.Region+1)%len(regionNames))
 		reader := readers[slices.Index(uploaders, uploader)%len(readers)]
-		if err := c.probeNodes(ctx, state.Token, uploader, reader); err != nil {
+		if err := c.probeNodes(ctx, client, state.Token, uploader, reader); err != nil {
 			return fmt.Errorf("the cluster is not ready (logs: %s): %w", c.layout.getPath("logs"), err)
 		}
 		return nil
 	})
 }
 
-func (c *Cluster) probeNodes(ctx context.Context, token string, uploader, reader *process) error {
+func (c *Cluster) probeNodes(ctx context.Context, client *http.Client, token string, uploader, reader *process) error {
 	retryRequest := func(node *process, method, path string, body []byte) (response []byte, err error) {
 		err = retryUntilSuccess(ctx, probeTimeout, func(ctx context.Context) (err error) {
 			if err := c.checkRunning([]*process{node}); err != nil {
 				return permanentError{err}
 			}
-			response, err = sendRequest(ctx, httputil.Request{Method: method, Endpoint: node.getURL(), Path: path, Token: token, Body: bytes.NewReader(body)})
+			response, err = sendRequest(ctx, httputil.Request{
+				Client: client, Method: method, Endpoint: node.getURL(), Path: path, Token: token, Body: bytes.NewReader(body),
+			})
 			return err
 		})
 		return response, err

@@ -206,6 +206,9 @@ func (m *manifest) buildGatewayConfig(gateway *process) map[string]any {
 		"metrics_listen_address": gateway.getAddress(nodeAdminOffset),
 		"drain_period":           "1ms", // A gateway must stop before its nodes do.
 	}
+	if m.UsesTLS {
+		values["ca_file"] = "../authority/ca.crt"
+	}
 	for key, text := range m.S3.Settings {
 		values[key] = text
 		if number, err := strconv.ParseInt(text, 10, 64); err == nil {

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"github.com/coralreel/coralreel/internal/control/provision"
-	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
 // DefaultDirectory holds a local cluster unless a command names another directory.
@@ -21,6 +18,7 @@ const stateFileName = "cluster.json"
 type State struct {
 	Token       string            `json:"token"`
 	UploadToken string            `json:"upload_token"`
+	CAFile      string            `json:"ca_file,omitempty"` // if the public listeners serve TLS
 	Regions     []string          `json:"regions"`
 	Nodes       []NodeState       `json:"nodes"`
 	Controllers []ControllerState `json:"controllers"`
@@ -64,11 +62,14 @@ func ReadState(directory string) (State, error) {
 }
 
 func (c *Cluster) buildState(m *manifest) (State, error) {
-	authority, err := secrets.LoadAuthority(provision.GetAuthorityDirectory(c.layout.getDeploymentDirectory()))
+	authority, err := c.loadAuthority()
 	if err != nil {
 		return State{}, err
 	}
 	state := State{Token: authority.GetAdminToken(), UploadToken: authority.GetUploadToken(), Regions: regionNames[:], OtherPIDs: []int{}}
+	if m.UsesTLS {
+		state.CAFile = c.layout.getCAPath()
+	}
 	for _, p := range m.Processes {
 		pid, err := readPID(c.layout.getPIDPath(p))
 		if err != nil {

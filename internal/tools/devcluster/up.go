@@ -37,7 +37,7 @@ const shutdownGracePeriod = 6 * time.Second
 var errGatewayStart = errors.New("the nodes run until 'coralreel dev down', but the S3 gateways did not start")
 
 // Options describes the cluster that Up starts. The counts, the base port, the
-// round trip, the bandwidth and the authority apply only when the cluster is created.
+// round trip, the bandwidth, the authority and TLS apply only when the cluster is created.
 type Options struct {
 	Directory            string           // empty: DefaultDirectory
 	Executable           string           // the coralreel binary; empty: this process's
@@ -48,6 +48,7 @@ type Options struct {
 	RegionRoundTrip      time.Duration    // 0: no delay
 	RegionBandwidth      netsim.Bandwidth // 0: unlimited
 	AuthorityDirectory   string           // reused for its cluster key; empty: a new key
+	UsesTLS              bool             // on the public listeners, under the cluster's CA
 	Settings             []string         // KEY=VALUE; stored, and layered over those stored before
 	S3                   S3Options
 }
@@ -166,6 +167,11 @@ func (c *Cluster) createDeployment(options Options, settings config.Values) (por
 	m.Executable, m.Settings = c.executable, settings
 	if _, err := provision.CreateCluster(m.buildTopology(), c.layout.getDeploymentDirectory(), options.AuthorityDirectory); err != nil {
 		return portReservation, err
+	}
+	if m.UsesTLS {
+		if err := c.issueCertificate(); err != nil {
+			return portReservation, err
+		}
 	}
 	return portReservation, c.saveManifest(m)
 }
