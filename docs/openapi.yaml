@@ -225,6 +225,48 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
+  /v1/play-urls:
+    post:
+      operationId: createPlayURLs
+      tags: [video]
+      summary: Get the URLs from which a viewer should read each of some videos
+      description: It reads no disk and calls no other node, so the URLs of a deleted video answer 410.
+      security: [{uploadToken: []}, {gatewayToken: []}, {adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: {type: array, maxItems: 100, items: {type: string}}
+                region: {type: string, description: The viewer's region. By default that of the node}
+                viewer: {type: string, description: Any stable name of the viewer. Its popular videos then come from the same few nodes}
+                expires_in_seconds: {type: integer, minimum: 1, maximum: 604800, description: Makes the URLs private}
+      responses:
+        "200":
+          description: One entry per ID, in the order of the request
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [videos]
+                properties:
+                  videos:
+                    type: array
+                    items:
+                      type: object
+                      required: [id]
+                      properties:
+                        id: {type: string, description: As in the request}
+                        urls: {type: array, maxItems: 3, items: {type: string}, description: "Absolute URLs on different machines, the best first"}
+                        prefetch_bytes: {type: integer, minimum: 262144, description: The length of a prefetch that costs one disk read at most}
+                        error: {type: string, description: Replaces urls and prefetch_bytes if this cluster never issued the ID}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {description: "The request has an expiry, and the node has no read-url.keys", content: *problem}
+
   /v1/read-urls:
     post:
       operationId: createReadURL

@@ -191,6 +191,8 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}
 	checker.call("readVideo", http.StatusOK, apiCall{id: id, header: http.Header{"X-Request-Id": {"request"}}})
+	checker.call("createPlayURLs", http.StatusOK, apiCall{body: fmt.Sprintf(`{"ids":[%q,"unknown"],"viewer":"a","expires_in_seconds":60}`, id)})
+	checker.call("createPlayURLs", http.StatusBadRequest, apiCall{body: `{"ids":[],"region":"unknown"}`})
 	checker.call("verifyVideo", http.StatusNoContent, apiCall{id: id})
 	checker.call("confirmNotDeleted", http.StatusNoContent, apiCall{id: id})
 	checker.call("deriveIDs", http.StatusOK, apiCall{id: id})

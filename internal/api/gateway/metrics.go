@@ -37,6 +37,8 @@ type metrics struct {
 	abortedReads    prometheus.Counter
 	overloadedReads prometheus.Counter // A series of failures.
 	stalls          prometheus.Counter
+	playVideos      prometheus.Counter
+	invalidPlayIDs  prometheus.Counter
 
 	readLatency, responseDuration *latencyHistogram
 }
@@ -82,6 +84,10 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 			created.requests[kind][classIndex] = requests.WithLabelValues(label, strconv.Itoa(minStatusClass+classIndex)+"xx")
 		}
 	}
+	playIDs := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "coralreel_play_url_videos_total", Help: "IDs in the requests for play URLs, by result.",
+	}, []string{"result"})
+	created.playVideos, created.invalidPlayIDs = playIDs.WithLabelValues("ok"), playIDs.WithLabelValues("invalid")
 	created.overloadedReads = created.failures[kindRead].WithLabelValues(wire.StatusOverloaded.String())
 	return created
 }

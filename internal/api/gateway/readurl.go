@@ -27,23 +27,32 @@ func (server *Server) handleReadURL(request *http.Request) (response, error) {
 		return response{}, err
 	}
 	var parameters readURLRequest
-	if err := decodeURLRequest(request.Body, &parameters, "a JSON object with id and expires_in_seconds"); err != nil {
+	if err := decodeURLRequest(request.Body, maxURLRequestBytes, &parameters, "a JSON object with id and expires_in_seconds"); err != nil {
 		return response{}, err
 	}
 	grant, err := server.buildGrant(parameters)
-	// A node of release 0.4.0 would answer 404 to the URL.
-	if err := cmp.Or(err, server.requireFormat(clustermap.FormatVersion2)); err != nil {
+	key, keyErr := server.getSigningKey()
+	if err := cmp.Or(err, keyErr); err != nil {
 		return response{}, err
+	}
+	return newJSONResponse(http.StatusCreated, map[string]any{
+		"url":        readurl.PathPrefix + readurl.EncodeToken(key, grant),
+		"expires_at": grant.ExpiresAt.UTC().Format(time.RFC3339),
+	})
+}
+
+// getSigningKey returns the key of new private URLs.
+func (server *Server) getSigningKey() (string, error) {
+	// A node of release 0.4.0 would answer 404 to the URL.
+	if err := server.requireFormat(clustermap.FormatVersion2); err != nil {
+		return "", err
 	}
 	keys := server.options.GetReadURLKeys()
 	if len(keys) == 0 {
-		return response{}, newRequestError(http.StatusConflict,
+		return "", newRequestError(http.StatusConflict,
 			"this node has no read-url.keys: create them with 'coralreel secrets rotate-read-url-keys'")
 	}
-	return newJSONResponse(http.StatusCreated, map[string]any{
-		"url":        readurl.PathPrefix + readurl.EncodeToken(keys[0], grant),
-		"expires_at": grant.ExpiresAt.UTC().Format(time.RFC3339),
-	})
+	return keys[0], nil
 }
 
 func (server *Server) buildGrant(parameters readURLRequest) (readurl.Grant, error) {

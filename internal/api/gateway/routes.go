@@ -56,6 +56,8 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{[]string{http.MethodPost}, kindOther, server.handleDerivedIDs}, true
 	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.auditVideoChange("delete", server.handleDelete)}, true
+	case path == playURLsPath && server.options.Steering != nil:
+		return route{[]string{http.MethodPost}, kindOther, server.handlePlayURLs}, true
 	case path == readURLsPath:
 		return route{[]string{http.MethodPost}, kindOther, server.handleReadURL}, true
 	case strings.HasPrefix(path, readurl.PathPrefix) && !strings.Contains(path[len(readurl.PathPrefix):], "/"):

@@ -62,6 +62,10 @@ type Options struct {
 	GetDiscovery func() any
 	// GetMap returns the current cluster map. If it is nil, routing.Path does not exist.
 	GetMap func() *clustermap.Map
+	// Steering ranks the nodes of play URLs and redirects. If it is nil, neither exists.
+	Steering Steering
+	// GetPrefetchBytes returns the prefetch_bytes of a play URL. Steering needs it.
+	GetPrefetchBytes func(id videoid.ID) int64
 	// FindWaitingUpload reports whether Server.IsUploadWaiting is true on any node. It may be nil.
 	FindWaitingUpload func(ctx context.Context, attemptKey string) bool
 	// FindSlowRead reports whether Server.HasSlowRead is true on another node of the cell. It may be nil.

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
-	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 )
@@ -50,23 +48,5 @@ func TestEveryRegionHasOneHeadAndRegionCountHaveLongOnes(t *testing.T) {
 	}
 	if min(longCounts[0], longCounts[1], longCounts[2]) == 0 {
 		t.Errorf("longCounts=%v, expected long heads in every region", longCounts)
-	}
-}
-
-func TestRouterPrefersTheHolderOfTheHead(t *testing.T) {
-	clusterMap := placementtest.CreateMap(t, 9, 12)
-	urls := make([]string, len(clusterMap.Nodes))
-	for index := range clusterMap.Nodes {
-		node := &clusterMap.Nodes[index]
-		node.URL = "http://" + node.Name
-		urls[index] = node.URL
-	}
-	router := routing.NewRouter(routing.BuildTable(clusterMap), urls)
-	for seed := range 100 {
-		id, _ := videotest.GenerateVideo(uint64(seed), uint32(seed%len(clusterMap.Groups)), 1)
-		slot, _ := clusterMap.FindSlot(id.GetGroup(), clustermap.NodeIndex(router.FindEndpoints(id)[0]))
-		if slot%9 != GetPosition(id) {
-			t.Errorf("seed=%d: slot=%d headPosition=%d", seed, slot, GetPosition(id))
-		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -91,7 +92,7 @@ func (router Router) FindEndpoints(id videoid.ID) []int {
 	}
 	regions := router.groups[id.GetGroup()]
 	endpoints := slices.Clone(regions[int(id.GetGroup())%len(regions)])
-	if id.GetBucket() >= videoid.BucketCount/2 {
+	if head.GetPosition(id) > 0 {
 		slices.Reverse(endpoints)
 	}
 	return endpoints
