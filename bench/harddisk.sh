@@ -46,7 +46,10 @@ remove_cluster() {
 }
 
 start_cluster() { "$server" dev up --detach "$@" >&2; }
-take_disk_usage() { curl -fsS -X POST --unix-socket "$directory/control" http://localhost/usage; }
+take_disk_usage() { # Sums the images.
+	curl -fsS -X POST --unix-socket "$directory/control" http://localhost/usage |
+		jq 'reduce (.[] | paths(numbers) as $path | [$path, getpath($path)]) as [$path, $value] ({}; setpath($path; getpath($path) + $value))'
+}
 
 # Moves each capacity volume of the stopped cluster to its own modelled disk.
 mount_disks() {

@@ -1,7 +1,7 @@
 // Command harddisk mirrors a directory of disk images through FUSE, and delays each operation on an image as a hard
-// disk would. harddisk.sh puts loop devices and ext4 on top, so the file system and the page cache are real.
+// disk would. Command coldtier puts loop devices and ext4 on top, so the file system and the page cache are real.
 //
-// The delays are off until a POST of /usage to the control socket. Each such request returns the usage of all images
+// The delays are off until a POST of /usage to the control socket. Each such request returns the usage of each image
 // since the previous one.
 package main
 
@@ -46,13 +46,11 @@ func (directory *imageDirectory) OnAdd(ctx context.Context) {
 // ServeHTTP answers the control socket.
 func (directory *imageDirectory) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	directory.hasDelays.Store(true)
-	var totals [kindCount]usage
+	response := map[string]map[string]usage{}
 	for _, image := range directory.images {
-		for kind, used := range image.drive.takeUsages() {
-			totals[kind].addUsage(used)
-		}
+		used := image.drive.takeUsages()
+		response[filepath.Base(image.backing.Name())] = map[string]usage{"read": used[kindRead], "write": used[kindWrite], "flush": used[kindFlush]}
 	}
-	response := map[string]usage{"read": totals[kindRead], "write": totals[kindWrite], "flush": totals[kindFlush]}
 	if err := json.NewEncoder(writer).Encode(response); err != nil {
 		log.Print(err)
 	}
@@ -101,6 +99,11 @@ func (image *imageFile) Write(_ context.Context, _ fs.FileHandle, data []byte, o
 func (image *imageFile) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	_, errno := image.runOperation(kindFlush, nil, 0, func([]byte, int64) (int, error) { return 0, nil })
 	return errno
+}
+
+// Allocate implements fs.NodeAllocater, so that a discard frees the image's memory. It takes no modelled time.
+func (image *imageFile) Allocate(_ context.Context, _ fs.FileHandle, offset, sizeBytes uint64, mode uint32) syscall.Errno {
+	return fs.ToErrno(syscall.Fallocate(int(image.backing.Fd()), mode, int64(offset), int64(sizeBytes)))
 }
 
 func serveImages(paths []string, mountPath, socketPath string, model parameters) error {
