@@ -29,9 +29,6 @@ func (flags *clusterFlags) newChangeCommand(command *cobra.Command,
 		if err != nil {
 			return err
 		}
-		if request.NeedsFormatVersion2() {
-			flags.minFormatVersion = clustermap.FormatVersion2
-		}
 		return apply.run(arguments, func(ctx context.Context, client *membership.Client, epoch *clustermap.Epoch) (stagedPlan, error) {
 			return apply.submitChange(ctx, client, request, epoch)
 		})

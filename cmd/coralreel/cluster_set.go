@@ -69,7 +69,6 @@ func (flags *clusterFlags) newSettingChangeCommand(parseSettings func([]string) 
 		if command.Flags().Changed("node") && len(*nodeNames) == 0 {
 			return newUsageError("--node is empty: name a node, or omit the flag to change every node")
 		}
-		flags.minFormatVersion = clustermap.FormatVersion2
 		request := protocol.ChangeRequest{Settings: settings, SettingsNodes: *nodeNames}
 		return apply.changeSettings(arguments, request)
 	}

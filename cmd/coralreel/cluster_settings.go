@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/control/membership"
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 func (flags *clusterFlags) newSettingsCommand() *cobra.Command {
@@ -30,7 +29,6 @@ environment, flag, cluster ('cluster set') and cluster_node ('cluster set --node
 }
 
 func (flags *clusterFlags) showSettings(command *cobra.Command, arguments []string) error {
-	flags.minFormatVersion = clustermap.FormatVersion2
 	client, err := flags.connect(command)
 	if err != nil {
 		return err

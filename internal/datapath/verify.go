@@ -122,26 +122,7 @@ func (node *Node) hasIntactReplica(ctx context.Context, id videoid.ID) bool {
 func isReplicaIntact(ctx context.Context, view peer.View, holder clustermap.NodeIndex, id videoid.ID) bool {
 	request := &wire.IDList{IDs: []videoid.ID{id}}
 	response, err := peer.Call(ctx, view, holder, wire.VerifyReplicas, request, getVerificationOptions(id))
-	if peer.IsUnknownMethod(err) {
-		response, err = verifyByRestore(ctx, view, holder, id)
-	}
 	return err == nil && slices.Equal(response.Statuses, []wire.Status{wire.StatusOK})
-}
-
-// verifyByRestore replaces wire.VerifyReplicas for a holder of release 0.4.0. That holder acknowledges wire.Restore
-// once it has read its replica back in the same way, or has replaced it. It refuses a committed video.
-func verifyByRestore(
-	ctx context.Context, view peer.View, holder clustermap.NodeIndex, id videoid.ID,
-) (*wire.StatusList, error) {
-	ids, options := []videoid.ID{id}, getVerificationOptions(id)
-	inspection, err := peer.Call(ctx, view, holder, wire.Inspect, &wire.InspectRequest{IDs: ids}, options)
-	if err != nil {
-		return nil, err
-	}
-	if len(inspection.Holdings) != 1 || !inspection.Holdings[0].HasReplica { // wire.Restore would create one.
-		return nil, wire.ErrMissing
-	}
-	return peer.Call(ctx, view, holder, wire.Restore, &wire.RestoreRequest{IDs: ids, Source: clustermap.NoNode}, options)
 }
 
 func (node *Node) handleVerifyReplicas(_ context.Context, _ peer.Origin, request *wire.IDList) (*wire.StatusList, error) {

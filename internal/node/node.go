@@ -149,7 +149,6 @@ func (process *process) run(ctx context.Context) (err error) {
 		stopDataPath()
 		err = errors.Join(err, process.transport.Close())
 		background.Wait()
-		process.prepareRollback(store)
 	}()
 	// The first group's width never changes, so all nodes agree.
 	halfLife := cmp.Or(configuration.Heat.HalfLife, policy.GetDefaultHalfLife(process.agent.GetMap().GetWidth(0)))

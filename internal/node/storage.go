@@ -73,16 +73,6 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	return store, nil
 }
 
-// prepareRollback lets release 0.4.0 start with the heat of this process, unless the upgrade is finalized.
-func (process *process) prepareRollback(store *blobstore.DiskStore) {
-	if process.agent.GetMap().AllowsFormat(clustermap.FormatVersion2) {
-		return
-	}
-	if err := store.PrepareRollback(); err != nil {
-		process.logger.Warn("a rollback would start without heat", "error", err)
-	}
-}
-
 // sumLiveBytes includes the fast tier, because replicas move with their slots too, and overflow to the capacity tier.
 func sumLiveBytes(usage blobstore.Usage) int64 {
 	return usage.Fast.LiveBytes + usage.Capacity.LiveBytes
@@ -108,7 +98,6 @@ func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOpti
 		process.logger.Warn("the storage directories are copies, so this node catches up before it counts")
 		err = localstore.MarkCopied(store)
 	}
-	// Without the value, a rollback to release 0.2.0 records it anew, and does not report an earlier copy again.
 	if err == nil && recordedBirthTimes != nil {
 		// A node with full disks must start. The next start tries again.
 		if err := store.SetValue(birthTimesName, nil); err != nil {

@@ -16,6 +16,7 @@ import (
 
 const (
 	uploadRegistrationInterval = time.Second
+	uploadDirectoryTimeout     = 2 * time.Second
 	// A registrar keeps at least its latest minRegisteredCount uploads. With every gateway at its limit, it gets about 1,536.
 	minRegisteredCount = 8192
 )
@@ -24,15 +25,13 @@ const (
 // upload's key selects one registrar per region, to which its gateway reports it for as long as it waits.
 type uploadDirectory struct {
 	network *peer.Network
-	// fallback asks every node, because release 0.4.0 registers no uploads.
-	fallback uploadSearch
 
 	mutex        sync.Mutex
 	newer, older map[uint64]clustermap.NodeIndex // The gateways, by the hash of the key.
 }
 
 func newUploadDirectory(network *peer.Network) *uploadDirectory {
-	directory := &uploadDirectory{network: network, fallback: newUploadSearch(network), newer: map[uint64]clustermap.NodeIndex{}}
+	directory := &uploadDirectory{network: network, newer: map[uint64]clustermap.NodeIndex{}}
 	peer.HandleWithAnyMap(network, wire.RegisterUploads, directory.handleRegistration)
 	peer.HandleWithAnyMap(network, wire.LocateUpload, directory.handleLocation)
 	return directory
@@ -46,7 +45,10 @@ type waitingUploads interface {
 
 // publishUploads lets other nodes find uploads until stop is called.
 func (directory *uploadDirectory) publishUploads(uploads waitingUploads) (stop func()) {
-	directory.fallback.registerHandler(uploads.IsUploadWaiting)
+	peer.HandleWithAnyMap(directory.network, wire.FindUpload,
+		func(_ context.Context, _ peer.Origin, request *wire.FindUploadRequest) (*wire.FindUploadResponse, error) {
+			return &wire.FindUploadResponse{IsWaiting: uploads.IsUploadWaiting(request.AttemptKey)}, nil
+		})
 	ctx, stop := context.WithCancel(context.Background())
 	go wait.RunOnTicks(ctx, uploadRegistrationInterval, func() { directory.registerUploads(uploads.ListWaitingUploads()) })
 	return stop
@@ -54,7 +56,7 @@ func (directory *uploadDirectory) publishUploads(uploads waitingUploads) (stop f
 
 func (directory *uploadDirectory) registerUploads(attemptKeys []string) {
 	view := directory.network.GetView()
-	if len(attemptKeys) == 0 || !view.AllowsFormat(clustermap.FormatVersion2) {
+	if len(attemptKeys) == 0 {
 		return
 	}
 	members, hashesByNode := listServingNodes(view), map[clustermap.NodeIndex][]uint64{}
@@ -66,7 +68,7 @@ func (directory *uploadDirectory) registerUploads(attemptKeys []string) {
 	}
 	for node, keyHashes := range hashesByNode {
 		request := &wire.RegisterUploadsRequest{Gateway: view.Self, KeyHashes: keyHashes}
-		peer.Notify(view, node, wire.RegisterUploads, request, peer.Options{Timeout: uploadSearchTimeout})
+		peer.Notify(view, node, wire.RegisterUploads, request, peer.Options{Timeout: uploadDirectoryTimeout})
 	}
 }
 
@@ -117,10 +119,7 @@ func (directory *uploadDirectory) handleLocation(_ context.Context, _ peer.Origi
 // findWaitingUpload reports whether a gateway confirms that the upload waits for the cluster.
 func (directory *uploadDirectory) findWaitingUpload(ctx context.Context, attemptKey string) bool {
 	view := directory.network.GetView()
-	if !view.AllowsFormat(clustermap.FormatVersion2) {
-		return directory.fallback.findWaitingUpload(ctx, attemptKey)
-	}
-	request, options := &wire.FindUploadRequest{AttemptKey: attemptKey}, peer.Options{Timeout: uploadSearchTimeout}
+	request, options := &wire.FindUploadRequest{AttemptKey: attemptKey}, peer.Options{Timeout: uploadDirectoryTimeout}
 	registrars := listServingNodes(view).selectRegistrars(xxhash.Sum64String(attemptKey))
 	var asked []clustermap.NodeIndex
 	for reply := range peer.Broadcast(ctx, view, wire.LocateUpload, peer.BuildRequests(registrars, request), options) {

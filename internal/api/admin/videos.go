@@ -189,10 +189,6 @@ func (server server) servePromotion(writer http.ResponseWriter, request *http.Re
 		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
 		return
 	}
-	if err := server.Node.Pins.CheckFinalized(); err != nil {
-		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
-		return
-	}
 	response := PromotionResponse{Failures: map[string]string{}, PartlyPromoted: map[string][]string{}}
 	for index, err := range server.Node.Promoter.Pin(request.Context(), ids, regions, duration) {
 		if err != nil {

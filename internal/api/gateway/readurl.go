@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -43,10 +42,6 @@ func (server *Server) handleReadURL(request *http.Request) (response, error) {
 
 // getSigningKey returns the key of new private URLs.
 func (server *Server) getSigningKey() (string, error) {
-	// A node of release 0.4.0 would answer 404 to the URL.
-	if err := server.requireFormat(clustermap.FormatVersion2); err != nil {
-		return "", err
-	}
 	keys := server.options.GetReadURLKeys()
 	if len(keys) == 0 {
 		return "", newRequestError(http.StatusConflict,

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -26,16 +25,12 @@ func hasToken(request *http.Request, isValid func(token string) bool) bool {
 }
 
 // authorizeS3Upload keeps other uploaders from creating videos that coralreel-s3 would delete as orphans.
-// A node of release 0.4.0 does not know these media types, so they also need a finalized upgrade.
 func (server *Server) authorizeS3Upload(request *http.Request) error {
-	if err := checkToken(request, server.options.IsGatewayToken, "gateway"); err != nil {
-		return err
-	}
-	return server.requireFormat(clustermap.FormatVersion2)
+	return checkToken(request, server.options.IsGatewayToken, "gateway")
 }
 
 // checkS3Deletion keeps an operator from destroying the bytes or the names of S3 objects by accident. A gateway token needs
-// no parameter, because the gateways of release 0.5.0 send none.
+// no parameter.
 func (server *Server) checkS3Deletion(request *http.Request, id videoid.ID, operation *audit.Operation) error {
 	if !id.GetMediaType().IsS3() || hasToken(request, server.options.IsGatewayToken) && !hasToken(request, server.options.IsAdminToken) {
 		return nil
@@ -45,14 +40,6 @@ func (server *Server) checkS3Deletion(request *http.Request, id videoid.ID, oper
 			"or pass %s=true to destroy it although an object or the index may need it", httputil.ForceS3Parameter)
 	}
 	operation.AddField(httputil.ForceS3Parameter, "true")
-	return nil
-}
-
-func (server *Server) requireFormat(version clustermap.FormatVersion) error {
-	if server.options.GetMap != nil && !server.options.GetMap().AllowsFormat(version) {
-		return newRequestError(http.StatusConflict,
-			"this request needs formatVersion=%d: finalize the upgrade with 'coralreel cluster upgrade'", version)
-	}
 	return nil
 }
 

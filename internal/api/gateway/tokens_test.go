@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -73,16 +72,4 @@ func TestS3VideoIsDeletedOnlyByGatewayOrByForce(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestNewFormatsNeedAFinalizedUpgrade(t *testing.T) {
-	fixture := startFixture(t, Options{
-		GetReadURLKeys: getTestReadURLKeys,
-		GetMap:         func() *clustermap.Map { return &clustermap.Map{FormatVersion: clustermap.FormatVersion1} },
-	})
-	path, _ := fixture.addVideo(1000)
-	expectProblem(t, fixture.requestReadURL(path, ""), http.StatusConflict, "cluster upgrade")
-	actual := fixture.sendRequest(http.MethodPost, videosPath, strings.NewReader("a"),
-		"Authorization: Bearer admin-token", "Content-Type: "+videoid.ContentTypeS3Extent)
-	expectProblem(t, actual, http.StatusConflict, "cluster upgrade")
 }

@@ -73,9 +73,6 @@ func surveyCells(ctx context.Context, view peer.View, isSelected func(cell int) 
 // selectCellDelegates returns a random responsive node of this region for each other cell that has one.
 func selectCellDelegates(view peer.View) map[int]clustermap.NodeIndex {
 	delegates := map[int]clustermap.NodeIndex{}
-	if !view.AllowsFormat(clustermap.FormatVersion2) {
-		return delegates
-	}
 	eligibleCounts := map[int]int{}
 	for _, member := range view.ListMembers() {
 		node := &view.Nodes[member]

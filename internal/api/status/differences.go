@@ -97,7 +97,7 @@ func countLiveVideos(digests []holderDigests) int {
 // need their records compared.
 func (comparison *comparison) compareDifferences(ctx context.Context, pending bucketSet, digests *bucketDigests) (bucketSet, error) {
 	videoCount := sumBuckets(pending, func(bucket int) int { return countLiveVideos(digests[bucket]) })
-	if videoCount <= maxCheapVideos || !comparison.getReader().CanReconcile() {
+	if videoCount <= maxCheapVideos {
 		return pending, nil
 	}
 	plan := comparison.planDifferences(pending, digests)

@@ -16,7 +16,7 @@ const maxListedDifferences = 4
 // driftScope is a key, and the hardware of the nodes that should agree on it. With no hardware, all processes should.
 type driftScope struct{ key, hardware string }
 
-// driftTable holds the settings of the processes that have reported them, which those of release 0.4.0 do not.
+// driftTable holds the settings of the processes that have reported them.
 type driftTable struct {
 	namesByValue       map[driftScope]map[string][]string
 	namesByRejectedKey map[string][]string

@@ -230,10 +230,10 @@ func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clus
 	for slot := range clusterMap.GetCandidateSlots(group).All() {
 		holders := clusterMap.Groups[group].Slots[slot]
 		switch current, previous := answers[holders.Node], answers[holders.Previous]; {
-		case current == nil || !current.IsVerified:
+		case current == nil:
 			missing = missing.With(slot)
 		case current.IsSynced:
-		case current.IsIntact && previous != nil && previous.IsVerified && previous.IsIntact &&
+		case current.IsIntact && previous != nil && previous.IsIntact &&
 			clusterMap.Nodes[holders.Previous].State != clustermap.StateDown:
 		default:
 			missing = missing.With(slot)

@@ -13,7 +13,7 @@ import (
 
 // holderFaults is what happened to a holder after the group's only video was acknowledged on its primaries.
 type holderFaults struct {
-	isStopped, isReplaced, hasFailedVolume, hasStalledDisk, isUnverified, hasEmptyQueue bool
+	isStopped, isReplaced, hasFailedVolume, hasStalledDisk, hasEmptyQueue bool
 }
 
 // faultOutcome has the true state of that video, and the verdicts.
@@ -34,10 +34,8 @@ func assessFaults(clusterMap *clustermap.Map, getFaults func(holder) holderFault
 		if faults.isStopped {
 			continue
 		}
-		// An unverified holder presumes that its repair has finished.
 		summary := &wire.Summary{
-			IsSynced: true, IsVerified: !faults.isUnverified, HasFailedVolume: faults.hasFailedVolume,
-			LacksVideos: !faults.isUnverified && (isEmpty || isHidden), HasAllVolumes: faults.isUnverified || !faults.hasFailedVolume,
+			IsSynced: true, LacksVideos: isEmpty || isHidden, HasAllVolumes: !faults.hasFailedVolume,
 		}
 		var report nodeReport
 		if hasReplica && !isHidden {
@@ -76,11 +74,10 @@ func TestVerdictsAreNeverSaferThanUnreachableRecords(t *testing.T) {
 		}
 	}
 	hidingFaults := []holderFaults{{isStopped: true}, {hasFailedVolume: true}, {hasStalledDisk: true}}
-	anyFaults := append([]holderFaults{{}, {isReplaced: true}, {isUnverified: true}}, hidingFaults...)
+	anyFaults := append([]holderFaults{{}, {isReplaced: true}}, hidingFaults...)
 	for name, replaced := range map[string]holderFaults{
-		"upgraded":                    {isReplaced: true, hasEmptyQueue: true},
-		"unverified":                  {isReplaced: true, isUnverified: true},
-		"unverified with empty queue": {isReplaced: true, isUnverified: true, hasEmptyQueue: true},
+		"empty queue":  {isReplaced: true, hasEmptyQueue: true},
+		"repair queue": {isReplaced: true},
 	} {
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
 			slots := clusterMap.Groups[0].Slots
@@ -127,7 +124,6 @@ func TestVideoQuorumKeepsProvableVerdicts(t *testing.T) {
 	}{
 		"rebuilt region and two stopped machines": {holderFaults{}, map[int]holderFaults{0: stopped, 3: stopped, 6: replaced, 7: replaced, 8: replaced}, false},
 		"eight replaced nodes, all reachable":     {replaced, map[int]holderFaults{0: {}}, true},
-		"unverified nodes, all reachable":         {holderFaults{isUnverified: true}, nil, true},
 	} {
 		outcome := assessFaults(clusterMap, func(member holder) holderFaults {
 			if faults, isListed := testCase.faultsBySlot[member.slot]; isListed {
@@ -141,9 +137,9 @@ func TestVideoQuorumKeepsProvableVerdicts(t *testing.T) {
 	}
 }
 
-func TestStatusCoversReplacedUnverifiedNodesWithEmptyQueues(t *testing.T) {
+func TestStatusCoversReplacedNodesWithEmptyQueues(t *testing.T) {
 	outcome := assessFaults(placementtest.CreateMap(t, 3, 4), func(member holder) holderFaults {
-		return holderFaults{isStopped: member.slot == 0, isReplaced: member.slot != 0, isUnverified: true, hasEmptyQueue: true}
+		return holderFaults{isStopped: member.slot == 0, isReplaced: member.slot != 0, hasEmptyQueue: true}
 	})
 	if outcome.hasReachableReplica || !outcome.hasUnreachableReplica {
 		t.Fatalf("hasReachableReplica=%t hasUnreachableReplica=%t", outcome.hasReachableReplica, outcome.hasUnreachableReplica)

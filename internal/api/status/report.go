@@ -61,7 +61,7 @@ type Report struct {
 	// RecentRequests are those of the node's RequestWindow. They are absent in a sum.
 	RecentRequests Requests `json:"recent_requests,omitempty"`
 
-	// Settings is absent in a sum, and for release 0.4.0.
+	// Settings is absent in a sum.
 	Settings protocol.SettingsSummary `json:"settings,omitzero"`
 
 	Disks         []Disk                      `json:"disks,omitempty"` // Absent in a sum, as is Certificates.
@@ -81,7 +81,6 @@ type nodeReport struct {
 	GroupCount     int                    `json:"group_count,omitempty"` // In the node's map.
 	// OverdueDropGroups is the result of localstore.Store.ListOverdueDropGroups.
 	OverdueDropGroups []uint32 `json:"overdue_drop_groups,omitempty"`
-	CanCompareGroups  bool     `json:"can_compare_groups,omitempty"` // Always true. Release 0.4.0 reads it.
 
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version"`
 }
@@ -188,7 +187,7 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := nodeReport{PromotedCounts: map[uint32]int{}, CanCompareGroups: true, NewestFormatVersion: clustermap.NewestFormatVersion}
+	report := nodeReport{PromotedCounts: map[uint32]int{}, NewestFormatVersion: clustermap.NewestFormatVersion}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
 	report.IncompleteSlots = node.Local.Groups.CountIncompleteSlots()
 	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()

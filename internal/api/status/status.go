@@ -63,7 +63,7 @@ type Cluster struct {
 	Links   []Link   `json:"links,omitempty"`
 	// SetControlPlane sets ControlPlane and StopSets, because CollectStatus asks only nodes.
 	ControlPlane membership.ControllerStatus `json:"control_plane"`
-	// StopSets are disjoint, and any one of them can stop now. It is nil in a status of release 0.4.0.
+	// StopSets are disjoint, and any one of them can stop now.
 	StopSets []StopSet `json:"stop_sets"`
 	// machinePartition is the result of partitionMachines.
 	machinePartition []StopSet
@@ -88,7 +88,7 @@ type Node struct {
 	IsSlow bool `json:"slow,omitempty"`
 	// IsUnconfirmedCopy means that its directories are copies, and that it has not caught up since.
 	IsUnconfirmedCopy bool `json:"unconfirmed_copy,omitempty"`
-	// NewestFormatVersion is that of its release. It is 0 for a silent node, and for release 0.4.0.
+	// NewestFormatVersion is that of its release. It is 0 for a silent node.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 	Report
 }
@@ -141,7 +141,7 @@ func summarizeSurvey(surveyed survey) Cluster {
 	cluster.markUnrestartableNodes()
 	cluster.machinePartition = partitionMachines(view.Map)
 	cluster.Cells = summarizeCells(view.Map, members, reports)
-	cluster.StorageRatio = computeStorageRatio(view.Map, cluster.Totals)
+	cluster.StorageRatio = computeStorageRatio(cluster.Totals)
 	cluster.RecommendedStripeWidth = placement.RecommendWidth(view.Map)
 	cluster.IsFaultBudgetWhole = cluster.hasWholeFaultBudget()
 	return cluster

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -11,7 +10,6 @@ import (
 
 // startOperation records that node has forwarded a request of caller. request may be nil.
 func (c *controller) startOperation(action, node string, caller audit.Caller, request any) *audit.Operation {
-	caller.Name = cmp.Or(caller.Name, "(unknown)") // A node of release 0.4.0 names none.
 	operation := c.audit.NewOperation(action, caller)
 	operation.AddField("node", node)
 	if request != nil {

@@ -91,9 +91,6 @@ func (c *controller) attemptChange(ctx context.Context, message protocol.ChangeM
 	if !request.Apply || next == current {
 		return protocol.ChangeReply{Plan: plan}
 	}
-	if err := requireRemovalCheck(current, next, request); err != nil {
-		return refuseChange(protocol.RefusalInvalid, err)
-	}
 	// The read of current has told this member of any election, and a change since that read fails the commit.
 	if actual := (protocol.Leadership{Generation: active.generation, RaftTerm: active.GetStatus().Term}); leadership.RaftTerm != 0 && actual != leadership {
 		return refuseChange(protocol.RefusalElection, errors.New("the controllers have elected a leader since the request, so nothing has changed: repeat it"))
@@ -122,22 +119,6 @@ func (c *controller) commitChange(ctx context.Context, active *session, current,
 	}
 	c.logger.Info("applied an operator's change", "epoch", next.Epoch, "move_count", plan.MoveCount)
 	return protocol.ChangeReply{Plan: plan}
-}
-
-// requireRemovalCheck returns an error if next removes a holder of slots, and the node that sent request has not compared
-// the records. A node that has done so sets request.RemovedNodeCount.
-func requireRemovalCheck(current, next *clustermap.Map, request protocol.ChangeRequest) error {
-	if request.RemovedNodeCount != nil || request.AcceptDataLoss {
-		return nil
-	}
-	for index, node := range current.Nodes {
-		isRemoved := node.State != clustermap.StateRemoved && next.Nodes[index].State == clustermap.StateRemoved
-		if isRemoved && len(current.GetNodeGroups(clustermap.NodeIndex(index))) > 0 {
-			return fmt.Errorf("the node that received the request runs release 0.3.0 or older, and cannot check that every video is readable without node=%s: "+
-				"send the request to an upgraded node with --admin-endpoint, or drain the node first", node.Name)
-		}
-	}
-	return nil
 }
 
 // isMapCommitted reads back the outcome of a commit that timed out.

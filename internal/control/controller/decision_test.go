@@ -146,13 +146,3 @@ func BenchmarkHeartbeat(b *testing.B) {
 		}
 	}
 }
-
-func TestRemovalOfNodeWithoutSlotsNeedsNoCheck(t *testing.T) {
-	current := membershiptest.CreateMap(t, 5).Clone()
-	current.Nodes = append(current.Nodes, clustermap.Node{Name: "drained", State: clustermap.StateDraining})
-	next := current.Clone()
-	next.Nodes[len(next.Nodes)-1].State = clustermap.StateRemoved
-	if err := requireRemovalCheck(current, next, protocol.ChangeRequest{Remove: []string{"drained"}, Apply: true}); err != nil {
-		t.Error(err)
-	}
-}

@@ -48,13 +48,13 @@ type pollReply struct {
 	UploadCounts         map[clustermap.NodeIndex]int64  `json:"upload_counts,omitempty"`
 	DiskIDs              map[clustermap.NodeIndex]uint64 `json:"disk_ids,omitempty"` // only for the leader
 
-	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0. Release 0.4.0 omits it.
-	RequesterIncarnation *uint64 `json:"requester_incarnation"`
-	IsUnused             bool    `json:"is_unused,omitempty"` // see identity.IsUnused
+	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0.
+	RequesterIncarnation uint64 `json:"requester_incarnation"`
+	IsUnused             bool   `json:"is_unused,omitempty"` // see identity.IsUnused
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool     `json:"is_member,omitempty"`
-	IsVoter      bool     `json:"is_voter,omitempty"` // Release 0.5.0 omits it.
+	IsVoter      bool     `json:"is_voter,omitempty"`
 	IsLeader     bool     `json:"is_leader,omitempty"`
 	HasLeader    bool     `json:"has_leader,omitempty"` // false for a learner
 	AppliedIndex uint64   `json:"applied_index,omitempty"`
@@ -151,7 +151,7 @@ func (round *pollRound) updateSpace(previous *pollRound, request pollRequest) {
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	current := c.store.GetMap()
 	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch, IsUnused: c.directory.isUnused.Load()}
-	reply.RequesterIncarnation = new(c.lastRound.Load().replies[peer].Incarnation)
+	reply.RequesterIncarnation = c.lastRound.Load().replies[peer].Incarnation
 	reply.IsSampleSufficient = c.lastRound.Load().isSampleSufficient // It is read before HighestEpoch.
 	responsive, reports := c.heartbeats.collectReports(current)
 	reply.Responsive, reply.HighestEpoch = responsive, c.getHighestEpoch()

@@ -32,7 +32,7 @@ func expectControllerFormat(t *testing.T, cluster *controltest.Cluster, name, ex
 
 func TestUpgradeRaisesVersionOnlyOnceEveryMemberIsPrepared(t *testing.T) {
 	t.Parallel()
-	cluster := controltest.StartAtVersion(t, clustermap.FormatVersion1)
+	cluster := controltest.StartAtVersion(t, clustermap.MinFormatVersion)
 	client := connectClient(t, cluster)
 	expectRefusal := func(expectedText string) {
 		t.Helper()
@@ -55,7 +55,7 @@ func TestUpgradeRaisesVersionOnlyOnceEveryMemberIsPrepared(t *testing.T) {
 	cluster.StopNode("west-1")
 	cluster.StopController("west-controller")
 	expectRefusal("no answer from west-1, west-controller")
-	expectControllerFormat(t, cluster, "east-controller", "1")
+	expectControllerFormat(t, cluster, "east-controller", "3")
 
 	cluster.StartController("west-controller", controller.RunOptions{})
 	cluster.StartNode("west-1").RefusesDiskVersion.Store(true)
@@ -82,7 +82,7 @@ func TestUpgradeRaisesVersionOnlyOnceEveryMemberIsPrepared(t *testing.T) {
 	}
 	cluster.WaitForMap("every node has the raised map", isFinalized)
 	for _, name := range cluster.Controllers {
-		expectControllerFormat(t, cluster, name, "3")
+		expectControllerFormat(t, cluster, name, "4")
 	}
 
 	t.Log("the bootstrap map of the recovered controllers has the old version")
@@ -105,7 +105,7 @@ func replaceControllers(t *testing.T, cluster *controltest.Cluster) {
 // The raised map has reached only one node when that stops, and the controllers lose their disks.
 func TestRaiseThatRecoveryHasLostIsRepeated(t *testing.T) {
 	t.Parallel()
-	cluster := controltest.StartAtVersion(t, clustermap.FormatVersion1)
+	cluster := controltest.StartAtVersion(t, clustermap.MinFormatVersion)
 	raised := cluster.Nodes["west-1"].GetMap().RaiseFormatVersion(clustermap.NewestFormatVersion)
 	cluster.StopNode("west-1")
 	testsupport.RequireSuccess(t, mapstore.WriteFile(cluster.GetDataDirectory("west-1"), mapstore.FileName, raised.Encode()))

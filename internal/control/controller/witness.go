@@ -91,7 +91,7 @@ func chooseCopyAction(replies map[string]pollReply, controllerCount int) startAc
 	voterCount, hasLeader := 0, false
 	for _, reply := range replies {
 		hasLeader = hasLeader || reply.IsLeader
-		if reply.IsVoter || reply.HasLeader {
+		if reply.IsVoter {
 			voterCount++
 		}
 	}
@@ -111,7 +111,7 @@ func chooseCopyAction(replies map[string]pollReply, controllerCount int) startAc
 func isReachedByMajority(incarnation uint64, replies map[string]pollReply, controllerCount int) bool {
 	confirmationCount := 0
 	for _, reply := range replies {
-		if reply.RequesterIncarnation == nil || *reply.RequesterIncarnation == incarnation {
+		if reply.RequesterIncarnation == incarnation {
 			confirmationCount++
 		}
 	}

@@ -149,11 +149,6 @@ func writeJSON(w http.ResponseWriter, value any) {
 }
 
 func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest) (protocol.ChangePlan, error) {
-	if request.NeedsFormatVersion2() && !a.GetMap().AllowsFormat(clustermap.FormatVersion2) {
-		if err := a.fetchControllersMap(ctx).RequireFormat(clustermap.FormatVersion2); err != nil {
-			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
-		}
-	}
 	buildMessage := func(report ControllerReport) any {
 		message := protocol.ChangeMessage{
 			ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller,

@@ -54,8 +54,7 @@ func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *
 		}
 	}
 	switch {
-	// Before FormatVersion3 a peer may run release 0.5.0, which admits every caller, so its answer outweighs no refusal.
-	case admissionCount > refusalCount && (refusalCount == 0 || current.FormatVersion >= clustermap.FormatVersion3):
+	case admissionCount > refusalCount:
 		return admissionGranted
 	case admissionCount == 0 && 2*refusalCount > len(peers):
 		return admissionRefused

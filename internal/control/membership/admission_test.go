@@ -51,20 +51,15 @@ func TestFenceFollowsThePeersAnswers(t *testing.T) {
 	const shortPeriod, longPeriod = 5 * time.Second, 2 * maxTimeoutPeriod
 	unreachable := fenceStep{duration: shortPeriod, dialErr: io.EOF, refusing: "*", expectsFence: true}
 	for name, testCase := range map[string]struct {
-		isUpgrading   bool
 		sharesMachine bool // with east-1
 		steps         []fenceStep
 	}{
 		"NAT without controllers":    {steps: []fenceStep{unreachable, {duration: shortPeriod, dialErr: io.EOF, admitting: "*"}}},
-		"NAT during an upgrade":      {isUpgrading: true, steps: []fenceStep{unreachable, {duration: shortPeriod, dialErr: io.EOF, admitting: "*"}}},
 		"NAT with one refusing peer": {steps: []fenceStep{{duration: longPeriod, dialErr: io.EOF, refusing: "west-1", admitting: "*"}}},
 		"admissions under an old map": {steps: []fenceStep{
 			unreachable, {duration: shortPeriod, dialErr: io.EOF, admitting: "*", hasOldMap: true, expectsFence: true},
 		}},
-		"admissions of release 0.5.0": {isUpgrading: true, steps: []fenceStep{
-			{duration: shortPeriod, dialErr: io.EOF, refusing: "east-controller", admitting: "*", expectsFence: true},
-		}},
-		"late replacement without refusals": {isUpgrading: true, steps: []fenceStep{
+		"late replacement without refusals": {steps: []fenceStep{
 			{duration: longPeriod, dialErr: io.EOF, admitting: "*"}, {duration: shortPeriod, admitting: "*", expectsFence: true},
 		}},
 		"former process finds itself": {steps: []fenceStep{
@@ -86,9 +81,6 @@ func TestFenceFollowsThePeersAnswers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bootstrap := membershiptest.CreateMap(t, 5)
-			if bootstrap.FormatVersion = clustermap.FormatVersion3; testCase.isUpgrading {
-				bootstrap.FormatVersion = clustermap.FormatVersion2
-			}
 			if testCase.sharesMachine {
 				bootstrap = shareFirstMachine(t, bootstrap)
 			}

@@ -95,7 +95,7 @@ func (a *Agent) MaintainFence(ctx context.Context, transport FenceTransport) err
 	}
 }
 
-// needsCheck also holds until this process has answered at the node's address, because peers of release 0.5.0 send no refusal.
+// needsCheck also holds until this process has answered at the node's address, because a peer with an outdated address sends no refusal.
 func (a *Agent) needsCheck() bool {
 	return a.CheckFence() != nil || a.getAddress() != a.fence.locatedAddress || !a.fence.refusedSince.IsZero()
 }

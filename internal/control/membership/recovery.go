@@ -75,12 +75,9 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	}
 	base := a.GetMap()
 	recovery := protocol.Recovery{EncodedMap: base.Encode(), Caller: audit.GetOperation(ctx).Caller}
-	// A node of release 0.5.0 reserves nothing.
-	if base.AllowsFormat(clustermap.FormatVersion3) {
-		recovery.Generation, err = a.reserveGeneration(ctx, caller, base, plan, request.AcceptsMinority)
-		if err != nil {
-			return RecoveryPlan{}, err
-		}
+	recovery.Generation, err = a.reserveGeneration(ctx, caller, base, plan, request.AcceptsMinority)
+	if err != nil {
+		return RecoveryPlan{}, err
 	}
 	reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, plan.Founder, protocol.MethodRecover, recoveryTimeout, recovery)
 	if err != nil {

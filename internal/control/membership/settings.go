@@ -135,7 +135,7 @@ func (a *Agent) serveSettings(w http.ResponseWriter, request *http.Request) {
 	}
 	report, err := a.fetchSettings(request.Context(), names[0])
 	if err != nil {
-		httputil.WriteProblem(w, http.StatusServiceUnavailable, fmt.Sprintf("%s is unreachable, or runs a release before 0.5.0: %v", names[0], err))
+		httputil.WriteProblem(w, http.StatusServiceUnavailable, fmt.Sprintf("%s is unreachable: %v", names[0], err))
 		return
 	}
 	writeJSON(w, report)

@@ -18,7 +18,7 @@ type ControllerStatus struct {
 	Leader         string             `json:"leader,omitempty"`
 	// HasQuorum is true if a reachable controller has a leader and the newest map.
 	HasQuorum bool `json:"has_quorum"`
-	// NewestFormatVersion is that of the reporting node's release. Release 0.4.0 omits it.
+	// NewestFormatVersion is that of the reporting node's release.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 }
 

@@ -4,7 +4,7 @@
 // Invariants, all checked by Map.Validate:
 //   - A group has the same number of slots in each region: its width, which never changes.
 //     Slot i holds fragment i, and the first CandidateCount slots of a region are its replica candidates.
-//   - Only groups of UploadWidth take uploads, and no group is wider. Narrower ones need FormatVersion2.
+//   - Only groups of UploadWidth take uploads, and no group is wider.
 //   - The current and previous holders of a group are on distinct machines, in
 //     the slot's region and in the group's cell.
 //   - A machine belongs to one region. Its nodes may belong to different cells.
@@ -98,7 +98,7 @@ type Node struct {
 	// ResumesDraining is set only on a node that was draining when it became StateDown.
 	ResumesDraining bool
 	// IsUnregistered is set from the change that adds a node, or gives it new groups before its start, until the controllers
-	// have its heartbeat. Under such a map the node acknowledges no record. It needs FormatVersion3.
+	// have its heartbeat. Under such a map the node acknowledges no record.
 	IsUnregistered bool
 	// FirstDiskID is the disk ID in that heartbeat, or 0. No earlier disks of the node acknowledged a record of a group
 	// in which it has an unmoved slot.
@@ -129,7 +129,7 @@ type Group struct {
 	// Version is the epoch at which any Slot.Node last changed. Ending a move
 	// does not change it.
 	Version Epoch
-	// UnmovedSlots has slots whose Node is the same since Created, although another one has changed. It needs FormatVersion3.
+	// UnmovedSlots has slots whose Node is the same since Created, although another one has changed.
 	UnmovedSlots SlotSet
 	// Slots is indexed by region*width+position. Successive maps share the
 	// backing array of an unchanged group.
@@ -165,9 +165,9 @@ type Map struct {
 	Groups           []Group
 	IsDemotionPaused bool
 	// GatewayWeights is proportional to the uploads that enter at the nodes of each cell. Later cells have none.
-	// If it is empty, every node receives equally many. It needs FormatVersion2.
+	// If it is empty, every node receives equally many.
 	GatewayWeights []uint32
-	// Settings are in ascending order of key, then of node. They need FormatVersion2.
+	// Settings are in ascending order of key, then of node.
 	Settings []Setting
 
 	// Lookup tables, derived on first use.

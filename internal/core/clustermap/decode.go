@@ -16,7 +16,7 @@ var (
 )
 
 // Decode parses and validates the output of Map.Encode. The result does not
-// reference data.
+// reference data, and has at least MinFormatVersion.
 func Decode(data []byte) (*Map, error) {
 	m, err := decodeMap(magicFull, &Map{}, data)
 	if err != nil {
@@ -47,7 +47,7 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 		expectedChecksum, actualChecksum = uint32(d.readUint(math.MaxUint32)), base.computeContentChecksum()
 	}
 	m := d.readHeader()
-	m.FormatVersion = version
+	m.FormatVersion = max(version, MinFormatVersion)
 	if d.err != nil {
 		return nil, d.err
 	}

@@ -25,8 +25,8 @@ import (
 //	             version, SlotSet of the slots that differ from the base, and for each of those
 //	             node<<1 | isMoving, then the previous node if isMoving.
 //	             A new group lists all its slots, which gives its width
-//	gateways     from version 2, and only if there are gateway weights or settings: list of: weight
-//	settings     from version 2, and only if there are settings: list of: key, node + 1, value
+//	gateways     only if there are gateway weights or settings: list of: weight
+//	settings     only if there are settings: list of: key, node + 1, value
 //	checksum     4 bytes, little endian: CRC-32C of all preceding bytes
 //
 // A list is its length, then each element that differs from the base or extends

@@ -25,7 +25,7 @@ func buildHistory(t testing.TB) []*clustermap.Map {
 	fourth := third.Clone()
 	fourth.Epoch, fourth.IsDemotionPaused, fourth.Controllers = clustermap.NewEpoch(3, 1), true, nil
 	unfinalized := first.Clone()
-	unfinalized.FormatVersion = clustermap.FormatVersion1
+	unfinalized.FormatVersion = clustermap.MinFormatVersion
 	withSettings := first.Clone()
 	withSettings.PutSetting(clustermap.Setting{Key: "b", Node: 2, Value: "1"})
 	withSettings.PutSetting(clustermap.Setting{Key: "b", Node: clustermap.NoNode, Value: "2"})
@@ -54,10 +54,10 @@ func TestEncodingRoundTrips(t *testing.T) {
 	}
 }
 
-// Maps are persisted, so every release must read and write these bytes.
-func TestFormatVersion1IsStable(t *testing.T) {
+// Maps are persisted, so every release must read these bytes.
+func TestMapOfFormatVersion1IsRaisedOnDecoding(t *testing.T) {
 	m := &clustermap.Map{ClusterID: "c", Epoch: 2, UploadWidth: 3, Regions: [3]string{"x", "y", "z"}, IsDemotionPaused: true}
-	m.FormatVersion = clustermap.FormatVersion1
+	m.FormatVersion = 1
 	m.Controllers = []clustermap.Controller{{Name: "k", Region: 1, PeerURL: "p"}}
 	m.Groups = []clustermap.Group{{UploadWeight: 100, Created: 1, Version: 2}}
 	for index := range 10 {
@@ -74,7 +74,12 @@ func TestFormatVersion1IsStable(t *testing.T) {
 		"08000500000000000101390009000501016100017500000101016b010000017000010100640102ff030109020406080a0c0e" +
 		"1000c036e7e2"
 	if actual := hex.EncodeToString(m.Encode()); actual != expected {
-		t.Errorf("actual=%s", actual)
+		t.Fatalf("actual=%s", actual)
+	}
+	decoded, err := clustermap.Decode(m.Encode())
+	m.FormatVersion = clustermap.MinFormatVersion
+	if err != nil || !areMapsEqual(decoded, m) {
+		t.Errorf("decoded=%+v err=%v, expected the same map with formatVersion=%d", decoded, err, m.FormatVersion)
 	}
 }
 

@@ -16,15 +16,17 @@ type FormatVersion uint8
 
 // Format versions. A release that introduces a format which its predecessor cannot follow adds one.
 const (
-	// FormatVersion1 allows only what release 0.4.0 can follow. Every map of that release or an older one has it.
+	// FormatVersion1 and FormatVersion2 occur only in the stored data of releases up to 0.5.0.
 	FormatVersion1 FormatVersion = iota + 1
-	// FormatVersion2 allows the formats and protocols of release 0.5.0.
 	FormatVersion2
-	// FormatVersion3 allows those of release 0.6.0, whose every process identifies its run to the peers that it calls.
+	// FormatVersion3 allows the formats and protocols of release 0.6.0.
 	FormatVersion3
 	// FormatVersion4 allows those of release 0.7.0.
 	FormatVersion4
 
+	// MinFormatVersion is the lowest version of a running cluster. Stored data may have a lower one: Decode raises
+	// that of a map, and a process then raises that of its disks.
+	MinFormatVersion = FormatVersion3
 	// NewestFormatVersion is the highest version that this release supports.
 	NewestFormatVersion = FormatVersion4
 )
@@ -44,7 +46,7 @@ func (m *Map) RequireFormat(version FormatVersion) error {
 	return nil
 }
 
-// Validate returns an error unless this release supports version.
+// Validate returns an error unless this release opens stored data of version.
 func (version FormatVersion) Validate() error {
 	switch {
 	case version < FormatVersion1:

@@ -49,8 +49,6 @@ func (m *Map) PutSetting(setting Setting) {
 func (m *Map) validateSettings() error {
 	for index, setting := range m.Settings {
 		switch {
-		case !m.AllowsFormat(FormatVersion2):
-			return fmt.Errorf("setting key=%q needs format version 2", setting.Key)
 		case setting.Key == "" || setting.Value == "":
 			return fmt.Errorf("setting key=%q value=%q: neither may be empty", setting.Key, setting.Value)
 		case setting.Node != NoNode && !m.hasNode(setting.Node):

@@ -9,10 +9,9 @@ import (
 
 func TestInvalidSettingsAreRejected(t *testing.T) {
 	for expectedText, damageMap := range map[string]func(*clustermap.Map){
-		"needs format version 2": func(m *clustermap.Map) { m.FormatVersion = clustermap.FormatVersion1 },
-		"neither may be empty":   func(m *clustermap.Map) { m.Settings[0].Value = "" },
-		"node=9 is outside":      func(m *clustermap.Map) { m.Settings[0].Node = 9 },
-		"is repeated":            func(m *clustermap.Map) { m.Settings = append(m.Settings, m.Settings[0]) },
+		"neither may be empty": func(m *clustermap.Map) { m.Settings[0].Value = "" },
+		"node=9 is outside":    func(m *clustermap.Map) { m.Settings[0].Node = 9 },
+		"is repeated":          func(m *clustermap.Map) { m.Settings = append(m.Settings, m.Settings[0]) },
 	} {
 		damaged := createMap(t, 3, 3).Clone()
 		damaged.PutSetting(clustermap.Setting{Key: "a", Node: clustermap.NoNode, Value: "1"})

@@ -29,9 +29,8 @@ func (m *Map) validateHeader() error {
 			return fmt.Errorf("regions=%q must be %d distinct, non-empty names", m.Regions, RegionCount)
 		}
 	}
-	if weights := m.GatewayWeights; len(weights) > 0 &&
-		(!m.AllowsFormat(FormatVersion2) || len(weights) > m.countCells() || slices.Max(weights) == 0) {
-		return fmt.Errorf("the %d gateway weights need format version 2, a cell each and a positive sum", len(weights))
+	if weights := m.GatewayWeights; len(weights) > 0 && (len(weights) > m.countCells() || slices.Max(weights) == 0) {
+		return fmt.Errorf("the %d gateway weights need a cell each and a positive sum", len(weights))
 	}
 	return m.FormatVersion.Validate()
 }
@@ -76,8 +75,6 @@ func (m *Map) validateNode(node *Node, firstNodeByMachine []*Node) error {
 		return fmt.Errorf("state=%d is unknown", node.State)
 	case node.ResumesDraining && node.State != StateDown:
 		return fmt.Errorf("resumesDraining is set with state=%s", node.State)
-	case (node.IsUnregistered || node.FirstDiskID != 0) && !m.AllowsFormat(FormatVersion3):
-		return fmt.Errorf("a registration needs formatVersion=%d", FormatVersion3)
 	case node.Weight == 0:
 		return errors.New("weight is 0")
 	}
@@ -107,15 +104,15 @@ func (m *Map) validateGroups() error {
 
 func (m *Map) validateGroup(group *Group, lastGroupByMachine []*Group) error {
 	width, minWidth := group.GetWidth(), m.UploadWidth
-	if group.UploadWeight == 0 && m.AllowsFormat(FormatVersion2) {
+	if group.UploadWeight == 0 {
 		minWidth = MinWidth
 	}
 	if len(group.Slots) != RegionCount*width || width < minWidth || width > m.UploadWidth {
 		return fmt.Errorf("slotCount=%d, expected %d times a width in [%d, %d]",
 			len(group.Slots), RegionCount, minWidth, m.UploadWidth)
 	}
-	if group.UnmovedSlots != 0 && (!m.AllowsFormat(FormatVersion3) || group.UnmovedSlots>>len(group.Slots) != 0) {
-		return fmt.Errorf("unmovedSlots=%b needs formatVersion=%d, and must fit slotCount=%d", group.UnmovedSlots, FormatVersion3, len(group.Slots))
+	if group.UnmovedSlots>>len(group.Slots) != 0 {
+		return fmt.Errorf("unmovedSlots=%b must fit slotCount=%d", group.UnmovedSlots, len(group.Slots))
 	}
 	if group.Created > group.Version || group.Version > m.Epoch {
 		return fmt.Errorf("created=%d, version=%d and epoch=%d are not in ascending order", group.Created, group.Version, m.Epoch)

@@ -18,7 +18,8 @@ import (
 //	Record        69 bytes each
 //	checksum      uint32, CRC-32C of everything before it
 //
-// Format 1 is that of release 0.4.0. It has no versionFloor, and a regionalRecord of 33 bytes in place of each Record.
+// Format 1 is that of a handoff, and of the disks of release 0.4.0.
+// It has no versionFloor, and a regionalRecord of 33 bytes in place of each Record.
 const (
 	regionalFormat = 1
 	currentFormat  = 2
@@ -46,7 +47,7 @@ func EncodeList(list List) []byte {
 	return appendChecksum(appendFixedSize(data, list.Records))
 }
 
-// EncodeRegionalList sorts records, and returns their entries of one region in the format of release 0.4.0.
+// EncodeRegionalList sorts records, and returns their entries of one region in format 1.
 // It returns nil if there is none.
 func EncodeRegionalList(records []Record, region int) []byte {
 	slices.SortFunc(records, func(left, right Record) int { return cmp.Compare(left.Key.Hash, right.Key.Hash) })

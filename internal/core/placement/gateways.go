@@ -25,9 +25,6 @@ type GatewayMeter struct {
 // FollowUploads takes each node's count of uploads since its start. It returns the next map, with the measured
 // GatewayWeights, or current and false if current predicts the counts.
 func (meter *GatewayMeter) FollowUploads(current *clustermap.Map, uploadCounts map[clustermap.NodeIndex]int64) (*clustermap.Map, bool) {
-	if !current.AllowsFormat(clustermap.FormatVersion2) {
-		return current, false
-	}
 	cellCounts, totalCount := meter.sumByCell(current, uploadCounts)
 	hasDeviation := false
 	for cell, share := range current.GetGatewayShares() {

@@ -47,7 +47,7 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	default:
 		hasFullCell = joinCells(current, next, added, rebuiltRegion)
 	}
-	if len(change.Drain)+len(change.Remove) > 0 && next.AllowsFormat(clustermap.FormatVersion2) {
+	if len(change.Drain)+len(change.Remove) > 0 {
 		mergeDepartingCells(next, change.FreeBytes)
 		if err := checkMergedCellsRun(current, next, change.IsSilent); err != nil {
 			return noRegion, err

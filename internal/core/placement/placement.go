@@ -238,7 +238,7 @@ func (p *Plan) recordDifferences(current *clustermap.Map) {
 	}
 	for index, group := range current.Groups {
 		// Every node of the first map starts with that map. Other first holders may skip the map that creates their group.
-		tracksUnmovedSlots := next.AllowsFormat(clustermap.FormatVersion3) && group.Created != clustermap.FirstEpoch && next.Groups[index].Created != next.Epoch
+		tracksUnmovedSlots := group.Created != clustermap.FirstEpoch && next.Groups[index].Created != next.Epoch
 		for slot, before := range group.Slots {
 			if after := next.Groups[index].Slots[slot]; after.Node != before.Node {
 				p.Moves = append(p.Moves, Move{Group: uint32(index), Slot: slot, From: before.Node, To: after.Node})

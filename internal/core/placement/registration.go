@@ -12,9 +12,6 @@ import (
 // It also marks the other added nodes, for withholdMoves, except those that take over slots of a failed node. Writes may need
 // these at once, even if the controllers have lost their quorum by then.
 func requireRegistration(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool) {
-	if !next.AllowsFormat(clustermap.FormatVersion3) {
-		return
-	}
 	for index := len(current.Nodes); index < len(next.Nodes); index++ {
 		next.Nodes[index].IsUnregistered = true
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -74,25 +73,18 @@ func TestUnmovedSlotsOmitEverySlotThatHasMoved(t *testing.T) {
 	}
 }
 
-func TestGrowthBeforeFinalizationNeedsNoNewFormat(t *testing.T) {
-	first := placementtest.CreateMap(t, 3, 3).Clone()
-	first.FormatVersion = clustermap.FormatVersion2
-	grown := applyAndDecode(t, first, describeGrowth(first, 4)) // Map.Validate rejects the fields of FormatVersion3.
-	applyAndDecode(t, grown, placement.Change{MarkDown: []string{grown.Nodes[len(first.Nodes)].Name}})
-}
-
-// growInTwoSteps adds nodes before the finalization of an upgrade, and then groups under growthVersion. It returns a node of
+// growInTwoSteps adds nodes without the mark of a registration, as in a map of release 0.5.0, and then groups. It returns a node of
 // the addition that has a new group and awaits no registration.
-func growInTwoSteps(t *testing.T, growthVersion clustermap.FormatVersion, isAddedSilent bool) (violation error) {
+func growInTwoSteps(t *testing.T, isAddedSilent bool) (violation error) {
 	first := placementtest.CreateMap(t, 3, 3).Clone()
-	first.FormatVersion = clustermap.FormatVersion2
 	addition := describeGrowth(first, 6)
 	addition.Grow = false
-	added, isSilent := applyAndDecode(t, first, addition), map[clustermap.NodeIndex]bool{}
+	added, isSilent := applyAndDecode(t, first, addition).Clone(), map[clustermap.NodeIndex]bool{}
 	for index := range added.Nodes {
+		added.Nodes[index].IsUnregistered = false
 		isSilent[clustermap.NodeIndex(index)] = isAddedSilent || index < len(first.Nodes)
 	}
-	grown := applyAndDecode(t, added.RaiseFormatVersion(growthVersion), placement.Change{Grow: true, IsSilent: isSilent})
+	grown := applyAndDecode(t, added, placement.Change{Grow: true, IsSilent: isSilent})
 	if len(grown.Groups) == len(first.Groups) {
 		t.Fatal("the growth adds no group")
 	}
@@ -114,10 +106,6 @@ func growInTwoSteps(t *testing.T, growthVersion clustermap.FormatVersion, isAdde
 // Without the mark, empty disks count as replaced, and their new group needs an answer from every candidate.
 func TestNodesThatGetGroupsInALaterChangeAreRegistered(t *testing.T) {
 	for _, isAddedSilent := range []bool{true, false} {
-		testsupport.RequireSuccess(t, growInTwoSteps(t, clustermap.FormatVersion3, isAddedSilent))
+		testsupport.RequireSuccess(t, growInTwoSteps(t, isAddedSilent))
 	}
-}
-
-func TestNodesThatGetGroupsBeforeFinalizationAreRegistered(t *testing.T) {
-	knownbug.ExpectFailure(t, growInTwoSteps(t, clustermap.FormatVersion2, true))
 }

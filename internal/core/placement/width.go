@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,7 +59,7 @@ func raiseUploadWidth(m *clustermap.Map, width int) error {
 		return fmt.Errorf("stripe.width=%d is outside [%d, %d]: the width can only be raised",
 			width, m.UploadWidth, clustermap.MaxWidth)
 	}
-	if err := cmp.Or(m.RequireFormat(clustermap.FormatVersion2), checkMachinesHoldWidth(m, width)); err != nil {
+	if err := checkMachinesHoldWidth(m, width); err != nil {
 		return fmt.Errorf("stripe.width=%d: %w", width, err)
 	}
 	m.UploadWidth = width

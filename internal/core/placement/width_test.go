@@ -77,8 +77,6 @@ func checkEncoding(t testingT, current, next *clustermap.Map) {
 
 func TestWidthRefusals(t *testing.T) {
 	current := fleet{3, 6, 1, false}.createMap(t)
-	unfinalized := current.Clone()
-	unfinalized.FormatVersion = clustermap.FormatVersion1
 	draining := applyChange(t, current, Change{Drain: []string{"west-0"}}).Map
 	widened := applyChange(t, current, Change{UploadWidth: new(6)}).Map
 	isSilent := map[clustermap.NodeIndex]bool{3: true, 4: true, 5: true}
@@ -92,7 +90,6 @@ func TestWidthRefusals(t *testing.T) {
 		{draining, Change{UploadWidth: new(6)}, `but region "west" of cell 0 has 5 and lacks 1:`},
 		{current, Change{UploadWidth: new(22)}, "outside [3, 21]"},
 		{widened, Change{UploadWidth: new(3)}, "can only be raised"},
-		{unfinalized, Change{UploadWidth: new(4)}, "cluster upgrade"},
 		{current, Change{UploadWidth: new(6), IsSilent: isSilent}, "east-3, east-4, east-5"},
 		{widened, Change{Drain: []string{"west-0"}}, "stripe width 6 needs 6"},
 	} {

@@ -82,7 +82,6 @@ func NewLookups(options LookupOptions) *Lookups {
 		Help: "Events after which this node may have missed deletions, and looks each video up before it serves it.",
 	}, func() float64 { return float64(options.Feed.Freshness.GetGeneration() - freshness.FirstGeneration) })
 	peer.Handle(options.Feed.Network, wire.RelayLookup, lookups.handleRelayLookup)
-	peer.Handle(options.Feed.Network, wire.FindTombstone, lookups.handleRelayLookup)
 	return lookups
 }
 

@@ -2,7 +2,6 @@ package deletion
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -144,10 +143,7 @@ func (call *candidateCall) recordReplies() {
 func (lookups *Lookups) askCandidate(
 	ctx context.Context, view peer.View, node clustermap.NodeIndex, ids []videoid.ID,
 ) []wire.TombstoneAnswer {
-	response, err := peer.Call(ctx, view, node, wire.ReadTombstones, &wire.IDList{IDs: ids}, getCandidateCallOptions())
-	if peer.IsUnknownMethod(err) {
-		response, err = inspectTombstones(ctx, view, node, ids)
-	}
+	response, err := peer.Call(ctx, view, node, wire.ReadTombstones, &wire.IDList{IDs: ids}, peer.Options{Timeout: lookupTimeout, WaitsUntilDown: true})
 	if err != nil || len(response.Answers) != len(ids) {
 		return nil
 	}
@@ -160,46 +156,4 @@ func (lookups *Lookups) askCandidate(
 		}
 	}
 	return response.Answers
-}
-
-func getCandidateCallOptions() peer.Options {
-	return peer.Options{Timeout: lookupTimeout, WaitsUntilDown: true}
-}
-
-// inspectTombstones is wire.ReadTombstones in the messages of release 0.4.0. Only a summary tells whether node is synced.
-// The first one shows that it had its tombstones before the inspection, and the second that it has not lost them since.
-func inspectTombstones(
-	ctx context.Context, view peer.View, node clustermap.NodeIndex, ids []videoid.ID,
-) (*wire.TombstoneAnswers, error) {
-	request := &wire.SummarizeRequest{UnixMillis: time.Now().UnixMilli()}
-	for _, id := range ids {
-		if !slices.Contains(request.Groups, id.GetGroup()) {
-			request.Groups = append(request.Groups, id.GetGroup())
-		}
-	}
-	before, err := peer.Call(ctx, view, node, wire.Summarize, request, getCandidateCallOptions())
-	if err != nil {
-		return nil, err
-	}
-	inspection, err := peer.Call(ctx, view, node, wire.Inspect, &wire.InspectRequest{IDs: ids}, getCandidateCallOptions())
-	if err != nil {
-		return nil, err
-	}
-	after, err := peer.Call(ctx, view, node, wire.Summarize, request, getCandidateCallOptions())
-	if err != nil {
-		return nil, err
-	}
-	if len(inspection.Holdings) != len(ids) || min(len(before.Summaries), len(after.Summaries)) < len(request.Groups) {
-		return nil, fmt.Errorf("node=%s did not answer for videoCount=%d", view.Nodes[node].Name, len(ids))
-	}
-	response := &wire.TombstoneAnswers{DiskSequence: after.Summaries[0].DiskSequence}
-	for index, id := range ids {
-		groupIndex := slices.Index(request.Groups, id.GetGroup())
-		response.Answers = append(response.Answers, wire.TombstoneAnswer{
-			Status:        inspection.Holdings[index].Status,
-			IsSynced:      before.Summaries[groupIndex].IsSynced && after.Summaries[groupIndex].IsSynced,
-			HasAllVolumes: before.Summaries[groupIndex].HasAllVolumes && after.Summaries[groupIndex].HasAllVolumes,
-		})
-	}
-	return response, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/cache"
-	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // clockedState is a State with the clock that drives it.
@@ -124,16 +123,5 @@ func TestEvidenceIsBoundedInSizeAndAge(t *testing.T) {
 	state.runConnected(2 * int(rotationInterval/time.Second))
 	if countEntries() != 0 {
 		t.Errorf("entryCount=%d after two rotations", countEntries())
-	}
-}
-
-func TestUnmarkedResponseIsStaleAfterAnyGap(t *testing.T) {
-	tracker := NewTracker()
-	for gapCount := range 3 {
-		generation := GetReceivedGeneration(wire.FreshnessUnknown, tracker.GetGeneration())
-		if actual := tracker.NeedsEvidence(generation); actual != (gapCount > 0) {
-			t.Errorf("gapCount=%d needsEvidence=%t", gapCount, actual)
-		}
-		tracker.UpdateState((*State).RecordGap)
 	}
 }

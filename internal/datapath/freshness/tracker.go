@@ -109,15 +109,9 @@ func (tracker *Tracker) CheckAdmission() error {
 }
 
 // GetReceivedGeneration returns the generation of the data in the response to a request that was sent in sentGeneration.
-//
-// A node of release 0.4.0 marks no response. A gap that it had after an isolation is probably also the receiver's, so its
-// data counts as stale in every process that has had one.
 func GetReceivedGeneration(freshness wire.Freshness, sentGeneration cache.Generation) cache.Generation {
-	switch freshness {
-	case wire.FreshnessCurrent:
+	if freshness == wire.FreshnessCurrent {
 		return sentGeneration
-	case wire.FreshnessUnknown:
-		return min(sentGeneration, FirstGeneration)
 	}
 	return cache.StaleGeneration
 }

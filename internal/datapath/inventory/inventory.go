@@ -61,11 +61,8 @@ func (reader Reader) ListVideos(ctx context.Context, node clustermap.NodeIndex, 
 	return nil
 }
 
-// CanReconcile reports whether every node answers the calls of Reconcile.
-func (reader Reader) CanReconcile() bool { return reader.View.AllowsFormat(clustermap.FormatVersion2) }
-
 // Reconcile returns the differences of query.Families. Its messages and index reads are proportional to those
-// differences. It needs CanReconcile.
+// differences.
 func (reader Reader) Reconcile(ctx context.Context, query Query) (map[Source]*Difference, error) {
 	return reconcile(ctx, reader, query)
 }

@@ -114,7 +114,7 @@ func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, reque
 		summaries[index].HasAllVolumes = !hasFailedVolume || local.Groups.areFailedVolumesRebuilt(group)
 		isComplete := local.Groups.isComplete(group)
 		summaries[index].LacksVideos = !wasComplete || !isComplete || local.Blobs.GetResponsiveInventory() != nil
-		summaries[index].IsVerified, summaries[index].HasFailedVolume = true, hasFailedVolume
+		summaries[index].IsVerified = true
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{

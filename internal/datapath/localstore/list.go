@@ -13,7 +13,6 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, err
 	}
 	wasSynced, wasIntact := local.describeCoverage(request.Group)
-	hadFailedVolume := local.HasFailedVolume()
 	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
 	if err != nil {
 		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
@@ -24,8 +23,7 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 	}
 	isSynced, isIntact := local.describeCoverage(request.Group) // A volume may have failed meanwhile.
 	response := &wire.ListVideosResponse{
-		IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: make([]wire.ListedVideo, len(entries)), TracksRepairs: true,
-		IsVerified: true, HasFailedVolume: hadFailedVolume || local.HasFailedVolume(),
+		IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: make([]wire.ListedVideo, len(entries)), IsVerified: true,
 	}
 	for index, entry := range entries {
 		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}

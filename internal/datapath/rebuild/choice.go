@@ -119,8 +119,7 @@ func announceResolver(view peer.View, proposal *wire.ResolverProposal) {
 	}
 }
 
-// handleProposeResolver answers from memory, so no two candidates wait on each other. A candidate of release 0.4.0
-// counts the answer as a vote.
+// handleProposeResolver answers from memory, so no two candidates wait on each other.
 func (resolver *Resolver) handleProposeResolver(
 	_ context.Context, _ peer.Origin, proposal *wire.ResolverProposal,
 ) (*wire.ResolverVote, error) {

@@ -111,7 +111,7 @@ func (repairer *Repairer) reconcileBuckets(ctx context.Context, view peer.View, 
 	for bucket := range buckets.All() {
 		videoCount += int(digests[bucket].Count)
 	}
-	if comparison.needsListing || !reader.CanReconcile() || videoCount <= maxCheapListedCount {
+	if comparison.needsListing || videoCount <= maxCheapListedCount {
 		return &inventory.Difference{}, wire.Digest{}, nil
 	}
 	minCount := inventory.BoundDifference(digests, repairer.Local.DigestBuckets(comparison.group, comparison.own), buckets)

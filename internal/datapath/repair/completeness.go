@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -66,18 +65,11 @@ func (repairer *Repairer) completeGroups(ctx context.Context) (areComplete bool)
 
 // HasAllVideos reports whether the sender of summary knows of no video that was acknowledged from its slot and is not accounted for.
 func HasAllVideos(summary wire.Summary) bool {
-	return summary.IsSynced && summary.IsVerified && !summary.LacksVideos
+	return summary.IsSynced && !summary.LacksVideos
 }
 
 // HasVideoQuorum reports whether the nodes in summaries must have a record of every video of group that still exists.
 func HasVideoQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary) bool {
-	summaries = maps.Clone(summaries)
-	for node, summary := range summaries {
-		if summary.HasFailedVolume && !summary.IsVerified {
-			summary.HasAllVolumes = false
-			summaries[node] = summary
-		}
-	}
 	return hasRecordQuorum(clusterMap, group, summaries, HasAllVideos)
 }
 

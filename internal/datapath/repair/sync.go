@@ -65,7 +65,6 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	repairer.Freshness.UpdateState(func(state *freshness.State) { state.RecordTombstoneRound(generation, pulledGroups) })
 	observation.MarkReady(slices.DeleteFunc(pulledGroups, repairer.Local.Groups.IsReady))
 	repairer.latestRound.Store(current)
-	repairer.Pins.PushBeforeFinalization(view)
 	unreadyCount := repairer.countUnreadyGroups()
 	if unreadyCount == 0 {
 		repairer.Local.AdvanceSequence()

@@ -176,13 +176,17 @@ func (cluster *cluster) changeMapLocked(change placement.Change) error {
 	return err
 }
 
-// addUnmarkedNodesLocked plans an addition as before the finalization of an upgrade, so slots move to the nodes before they start.
+// addUnmarkedNodesLocked publishes an addition as release 0.5.0 stores it, in which slots move to nodes before they start.
 func (cluster *cluster) addUnmarkedNodesLocked(added ...placement.NodeSpec) error {
-	unfinalized := cluster.currentMap.Clone()
-	unfinalized.FormatVersion = min(unfinalized.FormatVersion, clustermap.FormatVersion2)
-	plan, err := placement.PlanChange(unfinalized, placement.Change{Add: added})
-	if err == nil {
-		plan.Map.FormatVersion = cluster.currentMap.FormatVersion
+	plan, err := placement.PlanChange(cluster.currentMap, placement.Change{Add: added})
+	if err != nil {
+		return err
+	}
+	registration := placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{}}
+	for index := len(cluster.currentMap.Nodes); index < len(plan.Map.Nodes); index++ {
+		registration.DiskIDs[clustermap.NodeIndex(index)] = 0
+	}
+	if plan, err = placement.PlanChange(plan.Map, registration); err == nil {
 		cluster.publishMapLocked(plan.Map)
 	}
 	return err

@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -43,34 +41,28 @@ func TestLookupTimeoutPermitsNoRead(t *testing.T) {
 
 // Region 1 has lost the tombstone and cannot pull it, and region 2 answers last.
 func TestLookupCountsOnlySyncedCandidates(t *testing.T) {
-	for _, isPreviousRelease := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isPreviousRelease=%t", isPreviousRelease), func(t *testing.T) {
-			simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
-				kept := cluster.createHotVideo()
-				cluster.missDeletions(deleted)
-				receivers := slices.Concat(cluster.listRegionNodes(0), cluster.listRegionNodes(1))
-				cluster.setInterceptor(func(current step) error {
-					switch isLookup := isRequest(current, wire.ReadTombstones); {
-					case isTombstoneTransfer(current, receivers):
-						return errInjected
-					case isLookup && isPreviousRelease:
-						return &rpc.RemoteError{Message: "unknown method"}
-					case (isLookup || isRequest(current, wire.Inspect)) && current.process.region == 2:
-						time.Sleep(time.Second)
-					}
-					return nil
-				})
-				cluster.wipeNodes(cluster.listRegionNodes(1)...)
-				cluster.startNodes(cluster.listRegionNodes(1)...)
-				time.Sleep(deletionDelay)
-				if err := cluster.readFirstChunk(gateway, deleted); !errors.Is(err, videoid.ErrDeleted) {
-					cluster.fail(deleted, "gateway=%s answered err=%v for a deleted video", gateway.name, err)
-				}
-				cluster.requireNoNodeServes(deleted)
-				cluster.requireSuccess(cluster.readVideo(gateway, kept))
-			})
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
+		kept := cluster.createHotVideo()
+		cluster.missDeletions(deleted)
+		receivers := slices.Concat(cluster.listRegionNodes(0), cluster.listRegionNodes(1))
+		cluster.setInterceptor(func(current step) error {
+			switch {
+			case isTombstoneTransfer(current, receivers):
+				return errInjected
+			case isRequest(current, wire.ReadTombstones) && current.process.region == 2:
+				time.Sleep(time.Second)
+			}
+			return nil
 		})
-	}
+		cluster.wipeNodes(cluster.listRegionNodes(1)...)
+		cluster.startNodes(cluster.listRegionNodes(1)...)
+		time.Sleep(deletionDelay)
+		if err := cluster.readFirstChunk(gateway, deleted); !errors.Is(err, videoid.ErrDeleted) {
+			cluster.fail(deleted, "gateway=%s answered err=%v for a deleted video", gateway.name, err)
+		}
+		cluster.requireNoNodeServes(deleted)
+		cluster.requireSuccess(cluster.readVideo(gateway, kept))
+	})
 }
 
 // The gateway cannot get the map under which the slots have moved, so each candidate refuses its slot list.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,29 +10,10 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
-	"github.com/coralreel/coralreel/internal/transport/rpc"
-	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // twoRangeVideoBytes is the size of a video that wire.SplitVideo splits in two.
 const twoRangeVideoBytes = 17 * videoid.ChunkBytes
-
-// simulateWithEachRelease runs scenario with holders of this release, and with holders that lack wire.VerifyReplicas.
-func simulateWithEachRelease(t *testing.T, scenario func(cluster *cluster)) {
-	for _, isUpgraded := range []bool{true, false} {
-		t.Run(fmt.Sprint("isUpgraded=", isUpgraded), func(t *testing.T) {
-			simulateScenario(t, func(cluster *cluster) {
-				cluster.setInterceptor(func(current step) error {
-					if !isUpgraded && isRequest(current, wire.VerifyReplicas) {
-						return &rpc.RemoteError{Message: "unknown method"}
-					}
-					return nil
-				})
-				scenario(cluster)
-			})
-		})
-	}
-}
 
 // uploadWithoutIntactReplica damages the last range of the replica in slot 0, and the first range of all others.
 func (cluster *cluster) uploadWithoutIntactReplica() *video {
@@ -56,9 +36,8 @@ func (cluster *cluster) uploadWithoutIntactReplica() *video {
 	return subject
 }
 
-// A holder of release 0.4.0 may restore its replica from the intact ranges of the others, and then confirms it.
 func TestVerificationConfirmsOnlyReadableVideo(t *testing.T) {
-	simulateWithEachRelease(t, func(cluster *cluster) {
+	simulateScenario(t, func(cluster *cluster) {
 		subject, gateway := cluster.uploadWithoutIntactReplica(), cluster.getHolder(0)
 		if cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, subject.id) != nil {
 			cluster.requireSuccess(cluster.importVideo(gateway, subject))
@@ -68,7 +47,7 @@ func TestVerificationConfirmsOnlyReadableVideo(t *testing.T) {
 }
 
 func TestImportStoresVideoWithoutIntactReplica(t *testing.T) {
-	simulateWithEachRelease(t, func(cluster *cluster) {
+	simulateScenario(t, func(cluster *cluster) {
 		subject := cluster.uploadWithoutIntactReplica()
 		if err := cluster.importVideo(cluster.getHolder(0), subject); !errors.Is(err, upload.ErrAlreadyStored) {
 			cluster.requireSuccess(err)
@@ -85,7 +64,7 @@ func (cluster *cluster) requireRestored(subject *video) {
 }
 
 func TestVerificationOfHotVideoTransfersAndWritesNothing(t *testing.T) {
-	simulateWithEachRelease(t, func(cluster *cluster) {
+	simulateScenario(t, func(cluster *cluster) {
 		gateway := cluster.getSpareNode(0)
 		subject, err := cluster.uploadVideo(gateway, 1, twoRangeVideoBytes)
 		cluster.requireSuccess(err)

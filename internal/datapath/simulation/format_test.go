@@ -21,13 +21,13 @@ func TestFinalizedFormatVersionReachesEveryNode(t *testing.T) {
 	t.Parallel()
 	settings := settings{
 		width: 3, machinesPerRegion: 3, nodesPerMachine: 1, groupCount: 1, halfLife: longHalfLife,
-		formatVersion: clustermap.FormatVersion1,
+		formatVersion: clustermap.MinFormatVersion,
 	}
 	runSimulation(t, settings, func(cluster *cluster) {
 		requireAllowed := func(expected bool) {
 			for _, member := range cluster.listNodes() {
 				view := cluster.getProcess(member).dataPath.Network.GetView()
-				if actual := view.AllowsFormat(clustermap.FormatVersion2); actual != expected {
+				if actual := view.AllowsFormat(clustermap.NewestFormatVersion); actual != expected {
 					cluster.t.Errorf("node=%s: AllowsFormat=%v, expected %v", member.name, actual, expected)
 				}
 			}

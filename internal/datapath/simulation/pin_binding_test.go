@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -203,27 +201,5 @@ func TestReleaseIgnoresEndedPin(t *testing.T) {
 		}
 		cluster.requireSuccess(release())
 		cluster.requireReplicaCount(subject, 0)
-	})
-}
-
-// Like a node of release 0.4.0, the primary omits its pin from every vote, and refuses every release.
-func TestReleaseReportsPinThatVotesOmit(t *testing.T) {
-	t.Parallel()
-	settings := getScenarioSettings()
-	settings.formatVersion = clustermap.FormatVersion1
-	runSimulation(t, settings, func(cluster *cluster) {
-		subject, primary := cluster.createHotVideo(), cluster.getHolder(0)
-		cluster.setInterceptor(func(current step) error {
-			if isRequest(current, wire.Commit) {
-				cluster.storePinEntry(subject, pin.Entry{Version: time.Now().UnixNano(), UntilUnixMillis: 1}, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-			} else if isRequest(current, wire.Release, primary) {
-				cluster.storePinEntry(subject, newPinEntry(0), 0)
-			}
-			return nil
-		})
-		err := cluster.getProcess(cluster.getSpareNode(1)).dataPath.Demoter.Release(cluster.ctx, subject.id)
-		if !errors.Is(err, demotion.ErrPinned) {
-			cluster.t.Errorf("err=%v, expected ErrPinned", err)
-		}
 	})
 }

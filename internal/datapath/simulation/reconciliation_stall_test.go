@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"testing"
-
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // The lagging holder cannot build its own sketch.
 func TestHolderWithStalledFastVolumeCatchesUpByListing(t *testing.T) {
-	simulateLaggingSlots(t, clustermap.NewestFormatVersion, func(cluster *cluster, slot int) {
+	simulateLaggingSlots(t, func(cluster *cluster, slot int) {
 		missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)
 		lagging := cluster.getHolder(slot)
 		cluster.startNodes(lagging)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
@@ -63,36 +62,24 @@ func (cluster *cluster) requireCatchUp(lagging *node, missedIDs, deletedIDs []vi
 }
 
 // simulateLaggingSlots runs scenario for a candidate, and for a holder that is none.
-func simulateLaggingSlots(t *testing.T, version clustermap.FormatVersion, scenario func(cluster *cluster, slot int)) {
+func simulateLaggingSlots(t *testing.T, scenario func(cluster *cluster, slot int)) {
 	t.Helper()
 	t.Parallel()
 	for _, slot := range []int{1, 3} {
 		t.Run(fmt.Sprintf("slot=%d", slot), func(t *testing.T) {
 			t.Parallel()
 			settings := getScenarioSettings()
-			settings.width, settings.machinesPerRegion, settings.formatVersion = 4, 5, version
+			settings.width, settings.machinesPerRegion = 4, 5
 			runSimulation(t, settings, func(cluster *cluster) { scenario(cluster, slot) })
 		})
 	}
 }
 
 func TestCatchUpListsNoBucket(t *testing.T) {
-	simulateLaggingSlots(t, clustermap.FormatVersion2, func(cluster *cluster, slot int) {
+	simulateLaggingSlots(t, func(cluster *cluster, slot int) {
 		missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ListRecords) })
 		cluster.requireCatchUp(cluster.getHolder(slot), missedIDs, deletedIDs)
-	})
-}
-
-func TestCatchUpSendsNoSketchBeforeUpgradeIsFinalized(t *testing.T) {
-	simulateLaggingSlots(t, clustermap.FormatVersion1, func(cluster *cluster, slot int) {
-		missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)
-		steps := cluster.recordSteps(isReconciliationStep, func() {
-			cluster.requireCatchUp(cluster.getHolder(slot), missedIDs, deletedIDs)
-		})
-		if len(steps) > 0 {
-			cluster.t.Errorf("stepCount=%d, expected no call that release 0.4.0 lacks", len(steps))
-		}
 	})
 }
 
@@ -102,7 +89,7 @@ func TestCatchUpSurvivesCrashAtEachMessage(t *testing.T) {
 	messageCounts := map[int]int64{1: 8, 3: 4} // By slot.
 	for stepNumber := int64(1); stepNumber <= messageCounts[1]; stepNumber++ {
 		t.Run(fmt.Sprintf("step=%d", stepNumber), func(t *testing.T) {
-			simulateLaggingSlots(t, clustermap.FormatVersion2, func(cluster *cluster, slot int) {
+			simulateLaggingSlots(t, func(cluster *cluster, slot int) {
 				missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)
 				var stepCount atomic.Int64
 				restarted := make(chan struct{})

@@ -16,10 +16,10 @@ import (
 type unstartedScenario func(cluster *cluster, gateway *node, videos []*video) error
 
 // simulateUnstartedNodes runs scenario after the addition of a node to each of regions, and returns its result. Those nodes do not run.
-func simulateUnstartedNodes(t *testing.T, version clustermap.FormatVersion, regions []string, scenario unstartedScenario) (violation error) {
+func simulateUnstartedNodes(t *testing.T, regions []string, scenario unstartedScenario) (violation error) {
 	t.Parallel()
 	settings := getScenarioSettings()
-	settings.machinesPerRegion, settings.groupCount, settings.formatVersion = 3, 4, version
+	settings.machinesPerRegion, settings.groupCount = 3, 4
 	runSimulation(t, settings, func(cluster *cluster) {
 		gateway, videosByGroup := cluster.listRegionNodes(1)[0], map[uint32]*video{}
 		for seed := uint64(1); len(videosByGroup) < settings.groupCount; seed++ {
@@ -69,20 +69,20 @@ func readAfterLossAndRestart(cluster *cluster, gateway *node, videos []*video) e
 }
 
 func TestDeleteSucceedsWithRegionDownBeforeAnAddedNodeStarts(t *testing.T) {
-	if err := simulateUnstartedNodes(t, clustermap.FormatVersion3, []string{"east"}, deleteWithRegionDown); err != nil {
+	if err := simulateUnstartedNodes(t, []string{"east"}, deleteWithRegionDown); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestRestartedNodesServeWithinFaultBudgetBeforeAnAddedNodeStarts(t *testing.T) {
-	if err := simulateUnstartedNodes(t, clustermap.FormatVersion3, []string{"east"}, readAfterLossAndRestart); err != nil {
+	if err := simulateUnstartedNodes(t, []string{"east"}, readAfterLossAndRestart); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestDemotionSucceedsBeforeAddedNodesStart(t *testing.T) {
 	regions := []string{"east", "central", "west"}
-	err := simulateUnstartedNodes(t, clustermap.FormatVersion3, regions, func(cluster *cluster, gateway *node, videos []*video) (err error) {
+	err := simulateUnstartedNodes(t, regions, func(cluster *cluster, gateway *node, videos []*video) (err error) {
 		time.Sleep(5 * time.Second)
 		for _, subject := range videos {
 			err = errors.Join(err, cluster.demoteVideo(gateway, subject))
@@ -103,15 +103,6 @@ func TestDemotionSucceedsBeforeAddedNodesStart(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
-}
-
-// Release 0.5.0 cannot decode the mark of an unregistered node. See journal/bugs/membership/unstarted-node-takes-candidate-slots.md.
-func TestUnstartedNodeBlocksNoDeleteBeforeFinalization(t *testing.T) {
-	knownbug.ExpectFailure(t, simulateUnstartedNodes(t, clustermap.FormatVersion2, []string{"east"}, deleteWithRegionDown))
-}
-
-func TestUnstartedNodeBlocksNoReadBeforeFinalization(t *testing.T) {
-	knownbug.ExpectFailure(t, simulateUnstartedNodes(t, clustermap.FormatVersion2, []string{"east"}, readAfterLossAndRestart))
 }
 
 // simulateUnstartedGrowth runs scenario after the addition of a node to each region with new groups. Those nodes do not run.

@@ -91,10 +91,8 @@ func (queue *abortQueue) hasBacklog(group uint32) bool {
 func (queue *abortQueue) storeTombstones(ctx context.Context, ids []videoid.ID) (deletedIDs []videoid.ID) {
 	view, stored := queue.network.GetView(), make([]clustermap.SlotSet, len(ids))
 	writtenIDs := slices.Clone(ids)
-	if view.AllowsFormat(clustermap.FormatVersion2) {
-		for _, id := range ids {
-			writtenIDs = append(writtenIDs, queue.signer.IssueAbortMarker(id))
-		}
+	for _, id := range ids {
+		writtenIDs = append(writtenIDs, queue.signer.IssueAbortMarker(id))
 	}
 	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, writtenIDs, peer.Options{Timeout: minWriteTimeout}) {
 		if target.Index >= len(ids) { // A marker travels in its video's request, and repair completes it.

@@ -28,8 +28,6 @@ type checkpointDocument struct {
 	SkippedBytes map[uint32]int64 `json:"skipped_bytes,omitempty"`
 	// RebuildEnd is the end of the log in the index while a rebuild is unfinished.
 	RebuildEnd position `json:"rebuild_end,omitzero"`
-	// LogEpoch is stateDocument.LogEpoch.
-	LogEpoch string `json:"log_epoch,omitempty"`
 }
 
 func (directory directory) hasCopiedDocument() (bool, error) {

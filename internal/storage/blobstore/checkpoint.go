@@ -82,7 +82,7 @@ func (index *index) captureCheckpoint() *checkpoint {
 		version: index.version, logEnd: index.summary.LogEnd, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		metadata: map[string][]byte{string(rune(prefixSummary)): encodedSummary}, changes: map[uint32][]change{},
 		document: checkpointDocument{
-			FormatVersion: formatVersion, LogEnd: index.summary.LogEnd, SkippedBytes: map[uint32]int64{}, LogEpoch: index.logEpoch,
+			FormatVersion: formatVersion, LogEnd: index.summary.LogEnd, SkippedBytes: map[uint32]int64{},
 		},
 	}
 	index.version++

@@ -53,7 +53,6 @@ type index struct {
 	tailBytes                 int64
 	sealedTailEnds            []position        // see listTailEnds
 	contiguousEnds            map[uint32]uint32 // see replayer
-	logEpoch                  string            // see stateDocument.LogEpoch
 	storedLogEnd              position          // summary.LogEnd in the database
 	checkpointEnd             position          // see getCheckpointEnd
 

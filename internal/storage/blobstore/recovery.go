@@ -244,7 +244,6 @@ type scannedRecord struct {
 // newReplayer also gives the index what the documents of the volume say about its log.
 func (volume *volume) newReplayer(latest checkpointDocument, blobs map[uint32]bool) *replayer {
 	index, state := volume.index, cmp.Or(volume.storedState, &stateDocument{})
-	index.logEpoch = state.LogEpoch
 	index.checkpointEnd = latest.LogEnd
 	return &replayer{
 		volume: volume, blobs: blobs, start: index.summary.LogEnd, state: state, latest: latest,

@@ -247,7 +247,7 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 		}
 		ownCopy := *document
 		ownCopy.CheckpointEnd = volume.index.getCheckpointEnd()
-		ownCopy.TailEnds, ownCopy.LogEpoch = volume.index.listTailEnds(), volume.index.logEpoch
+		ownCopy.TailEnds = volume.index.listTailEnds()
 		return volume.writeDocument(stateFileName, &ownCopy)
 	})
 	if err == nil {

@@ -42,8 +42,6 @@ type stateDocument struct {
 	TailEnds []position `json:"tail_ends,omitempty"`
 	// CheckpointEnd is index.getCheckpointEnd of that volume. Releases up to 0.4.0 omit it.
 	CheckpointEnd position `json:"checkpoint_end,omitzero"`
-	// LogEpoch is only preserved. After a rollback, release 0.4.0 ignores the recorded ends without it.
-	LogEpoch string `json:"log_epoch,omitempty"`
 }
 
 // getID identifies the volume by its secret, without revealing that.

@@ -2,7 +2,6 @@ package blobstore
 
 import (
 	"encoding/json"
-	"errors"
 	"maps"
 )
 
@@ -33,16 +32,4 @@ func (store *DiskStore) moveSnapshotsToFiles() {
 		}
 		unlock()
 	}
-}
-
-// PrepareRollback copies the snapshots into the state file, where release 0.4.0 reads them. Call it just before Close.
-func (store *DiskStore) PrepareRollback() (err error) {
-	for _, name := range listSnapshotNames() {
-		unlock := store.fileValues.lockValue(name)
-		if value := store.getFileValue(name); value != nil {
-			err = errors.Join(err, store.setStateValue(name, value))
-		}
-		unlock()
-	}
-	return err
 }

@@ -226,7 +226,7 @@ func (harness *harness) swapStateValues(field string, values map[string][]byte) 
 	return previous.Values
 }
 
-func TestValuesSurviveUpgradesAndRollbacks(t *testing.T) {
+func TestValuesOfStateFileReplaceOlderValueFiles(t *testing.T) {
 	harness := newMemoryHarness(t)
 	names := []string{blobstore.HeatValueName, blobstore.ScrubValueName, blobstore.PinsValueName, blobstore.AbortsValueName, "name"}
 	for _, field := range []string{"values", "extra_values"} {
@@ -235,15 +235,7 @@ func TestValuesSurviveUpgradesAndRollbacks(t *testing.T) {
 			harness.setValues(name, "first", "new "+name)
 			oldValues[name] = []byte("old " + name)
 		}
-		harness.expectSuccess(harness.PrepareRollback())
-		harness.restartWith(func() {
-			visibleValues := harness.swapStateValues(field, oldValues)
-			for _, name := range names {
-				if string(visibleValues[name]) != "new "+name {
-					t.Errorf("name=%q: the rollback reads value=%q", name, visibleValues[name])
-				}
-			}
-		})
+		harness.restartWith(func() { harness.swapStateValues(field, oldValues) })
 		for range 2 {
 			for _, name := range names {
 				harness.expectAnyValue(name, "old "+name)

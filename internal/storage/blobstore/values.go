@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// PinsValueName names the pins in the format of release 0.4.0. It stays in the state file, where that release reads it.
+	// PinsValueName names the pins that releases up to 0.4.0 store in the state file.
 	PinsValueName = "pins"
 	// HeatValueName names the heat snapshot.
 	HeatValueName = "heat"

@@ -208,10 +208,10 @@ func (peer *peer) recordCall(now instant) {
 	}
 }
 
-// isAdmitted reports whether the request may be handled without waitForAdmission. Release 0.5.0 sends no incarnation.
+// isAdmitted reports whether the request may be handled without waitForAdmission.
 func (handler *runningHandler) isAdmitted() bool {
 	transport, incarnation := handler.source.transport, handler.source.incarnation.Load()
-	isLocated := incarnation == handler.source.peer.locatedIncarnation.Load() || incarnation == 0 || incarnation == transport.incarnation
+	isLocated := incarnation != 0 && incarnation == handler.source.peer.locatedIncarnation.Load() || incarnation == transport.incarnation
 	return isLocated && !transport.isFenced.Load() || slices.Contains(transport.options.UnfencedMethods, handler.request.method)
 }
 

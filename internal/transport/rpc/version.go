@@ -16,7 +16,8 @@ func getProtocolName(version clustermap.FormatVersion) string {
 	return fmt.Sprintf("coralreel-rpc/%d", version+1)
 }
 
-// ListProtocolNames returns the ALPN names from clustermap.NewestFormatVersion down to minVersion.
+// ListProtocolNames returns the ALPN names from clustermap.NewestFormatVersion down to minVersion, which is at least
+// clustermap.MinFormatVersion.
 func ListProtocolNames(minVersion clustermap.FormatVersion) (names []string) {
 	for version := clustermap.NewestFormatVersion; version >= minVersion; version-- {
 		names = append(names, getProtocolName(version))

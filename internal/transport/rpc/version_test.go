@@ -12,17 +12,17 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
-// listOldProtocolNames returns what release 0.4.0 offers.
-func listOldProtocolNames() []string { return []string{"coralreel-rpc/2", "coralreel-rpc/1"} }
+// listOldProtocolNames returns what release 0.6.0 offers.
+func listOldProtocolNames() []string { return []string{"coralreel-rpc/4"} }
 
-// startUnfinalizedTransport returns a transport whose map has clustermap.FormatVersion1 until finalize is called.
+// startUnfinalizedTransport returns a transport whose map has clustermap.MinFormatVersion until finalize is called.
 func (cluster *testCluster) startUnfinalizedTransport(name string) (transport *Transport, finalize func()) {
 	var version atomic.Uint32
-	version.Store(uint32(clustermap.FormatVersion1))
+	version.Store(uint32(clustermap.MinFormatVersion))
 	transport = cluster.startTransport(name, Options{
 		GetFormatVersion: func() clustermap.FormatVersion { return clustermap.FormatVersion(version.Load()) },
 	})
-	return transport, func() { version.Store(uint32(clustermap.FormatVersion2)) }
+	return transport, func() { version.Store(uint32(clustermap.NewestFormatVersion)) }
 }
 
 func TestPeerIsConnectedFromItsFirstAnswerUntilItStops(t *testing.T) {

@@ -20,6 +20,6 @@ type ResolverProposal struct {
 
 // ResolverVote answers a ResolverProposal.
 type ResolverVote struct {
-	// Resolver is the node that the responder names. Release 0.4.0 sends clustermap.NoNode while it waits for a vote.
+	// Resolver is the node that the responder names.
 	Resolver clustermap.NodeIndex
 }

@@ -52,7 +52,7 @@ type GroupAssessment struct {
 // CompareGroupsResponse holds one assessment per requested group.
 type CompareGroupsResponse struct{ Assessments []GroupAssessment }
 
-// SurveyCell makes the receiver collect the status of its cell. It needs clustermap.FormatVersion2.
+// SurveyCell makes the receiver collect the status of its cell.
 const SurveyCell Method[Empty, CellSurvey] = 86
 
 // CellSurvey answers SurveyCell.

@@ -19,12 +19,9 @@ func (z *DemandRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, z.Pins)
 	o = msgp.AppendBytes(o, z.Heat)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
-	for za0002 := range z.Digests {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Digests[za0002].Group)
-		o = msgp.AppendUint64(o, z.Digests[za0002].Sum)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
+	for za0002 := range z.Reserved {
+		o = msgp.AppendUint32(o, z.Reserved[za0002])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0003 := range z.IDs {
@@ -97,68 +94,42 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Digests")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0004 > z9b8f99a6limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Digests) >= int(zb0004) {
-			z.Digests = (z.Digests)[:zb0004]
+		if cap(z.Reserved) >= int(zb0004) {
+			z.Reserved = (z.Reserved)[:zb0004]
 		} else {
-			z.Digests = make([]PinDigest, zb0004)
+			z.Reserved = make([]uint32, zb0004)
 		}
-		for za0002 := range z.Digests {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0002 := range z.Reserved {
+			z.Reserved[za0002], bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Digests", za0002)
+				err = msgp.WrapError(err, "Reserved", za0002)
 				return
-			}
-			for zb0005 > 0 {
-				z.Digests[za0002].Group, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Digests", za0002, "Group")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Digests[za0002].Sum, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Digests", za0002, "Sum")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IDs")
 			return
 		}
-		if zb0006 > z9b8f99a6limitArrays {
+		if zb0005 > z9b8f99a6limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.IDs) >= int(zb0006) {
-			z.IDs = (z.IDs)[:zb0006]
+		if cap(z.IDs) >= int(zb0005) {
+			z.IDs = (z.IDs)[:zb0005]
 		} else {
-			z.IDs = make([]videoid.ID, zb0006)
+			z.IDs = make([]videoid.ID, zb0005)
 		}
 		for za0003 := range z.IDs {
 			bts, err = msgp.ReadExactBytes(bts, (z.IDs[za0003])[:])
@@ -170,20 +141,20 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DemotionVersions")
 			return
 		}
-		if zb0007 > z9b8f99a6limitArrays {
+		if zb0006 > z9b8f99a6limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.DemotionVersions) >= int(zb0007) {
-			z.DemotionVersions = (z.DemotionVersions)[:zb0007]
+		if cap(z.DemotionVersions) >= int(zb0006) {
+			z.DemotionVersions = (z.DemotionVersions)[:zb0006]
 		} else {
-			z.DemotionVersions = make([]int64, zb0007)
+			z.DemotionVersions = make([]int64, zb0006)
 		}
 		for za0005 := range z.DemotionVersions {
 			z.DemotionVersions[za0005], bts, err = msgp.ReadInt64Bytes(bts)
@@ -209,7 +180,7 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DemandRequest) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Pins) + msgp.BytesPrefixSize + len(z.Heat) + msgp.ArrayHeaderSize + (len(z.Digests) * (11 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.DemotionVersions) * (msgp.Int64Size))
+	s = 1 + msgp.BytesPrefixSize + len(z.Pins) + msgp.BytesPrefixSize + len(z.Heat) + msgp.ArrayHeaderSize + (len(z.Reserved) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.DemotionVersions) * (msgp.Int64Size))
 	return
 }
 
@@ -218,9 +189,9 @@ func (z *DemandResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DifferingGroups)))
-	for za0001 := range z.DifferingGroups {
-		o = msgp.AppendUint32(o, z.DifferingGroups[za0001])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
+	for za0001 := range z.Reserved {
+		o = msgp.AppendUint32(o, z.Reserved[za0001])
 	}
 	return
 }
@@ -237,22 +208,22 @@ func (z *DemandResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DifferingGroups")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0002 > z9b8f99a6limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.DifferingGroups) >= int(zb0002) {
-			z.DifferingGroups = (z.DifferingGroups)[:zb0002]
+		if cap(z.Reserved) >= int(zb0002) {
+			z.Reserved = (z.Reserved)[:zb0002]
 		} else {
-			z.DifferingGroups = make([]uint32, zb0002)
+			z.Reserved = make([]uint32, zb0002)
 		}
-		for za0001 := range z.DifferingGroups {
-			z.DifferingGroups[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+		for za0001 := range z.Reserved {
+			z.Reserved[za0001], bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DifferingGroups", za0001)
+				err = msgp.WrapError(err, "Reserved", za0001)
 				return
 			}
 		}
@@ -273,176 +244,6 @@ func (z *DemandResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DemandResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.DifferingGroups) * (msgp.Uint32Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PinDigest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.Group)
-	o = msgp.AppendUint64(o, z.Sum)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PinDigest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Group, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PinDigest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PinVersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendUint64(o, z.Keys[za0001])
-	}
-	o = msgp.AppendInt64(o, z.Version)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PinVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys")
-			return
-		}
-		if zb0002 > z9b8f99a6limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Keys) >= int(zb0002) {
-			z.Keys = (z.Keys)[:zb0002]
-		} else {
-			z.Keys = make([]uint64, zb0002)
-		}
-		for za0001 := range z.Keys {
-			z.Keys[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Version, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PinVersionRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PinVersionResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendInt64(o, z.PreviousVersion)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PinVersionResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.PreviousVersion, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PreviousVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PinVersionResponse) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Reserved) * (msgp.Uint32Size))
 	return
 }

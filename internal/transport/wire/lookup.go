@@ -11,10 +11,8 @@ package wire
 type Freshness uint8
 
 const (
-	// FreshnessUnknown is the absent field in a response of release 0.4.0.
-	FreshnessUnknown Freshness = iota
 	// FreshnessCurrent means that the data is not stale, and that its sender is not behind.
-	FreshnessCurrent
+	FreshnessCurrent Freshness = iota + 1
 	// FreshnessStale means that no client may get the data before a lookup.
 	FreshnessStale
 )

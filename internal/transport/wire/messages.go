@@ -140,7 +140,7 @@ type ReadShardsRequest struct {
 	Ranges     []ShardRange
 	IsPrefetch bool // The client's range ends inside the first chunk.
 	WantsTrace bool
-	Priority   Priority // Release 0.4.0 sends none, which reads as PriorityNew.
+	Priority   Priority
 }
 
 // ShardResult carries the shards of one ShardRange.
@@ -183,7 +183,7 @@ const (
 	WriteStepCancel
 )
 
-// WriteReplicaRequest is one step of an upload. Release 0.4.0 sends two more fields, an array and an integer, and reads neither.
+// WriteReplicaRequest is one step of an upload.
 type WriteReplicaRequest struct {
 	Step       WriteStep
 	UploadKey  [16]byte
@@ -191,12 +191,12 @@ type WriteReplicaRequest struct {
 	ChunkIndex int
 	Data       []byte                 `msg:",zerocopy,limit=536870912"`
 	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
-	// Release 0.4.0 sends constants in these two positions.
+	// These two fields are unused, and keep the positions of the later ones.
 	ReservedList []clustermap.NodeIndex
 	ReservedByte uint8
-	// IsNewVideo has a target refuse the replica if a demotion has overtaken it. Release 0.4.0 ignores it.
+	// IsNewVideo has a target refuse the replica if a demotion has overtaken it.
 	IsNewVideo bool
-	// IsS3Journal lets an append, which has no ID, use a part of the disk's reserve. Release 0.5.0 ignores it.
+	// IsS3Journal lets an append, which has no ID, use a part of the disk's reserve.
 	IsS3Journal bool
 
 	Owner *buffer.Buffer `msg:"-"`
@@ -253,7 +253,7 @@ type RestoreRequest struct {
 	// EndsWithCall stops the copies once the caller no longer waits. Without it, a copy may outlast the call's timeout.
 	EndsWithCall bool
 	// DemotionVersions has, for each video of a promotion, the highest version of a demotion that precedes the promotion.
-	// A later one supersedes it. Release 0.5.0 sends none.
+	// A later one supersedes it.
 	DemotionVersions []int64
 }
 
@@ -321,13 +321,13 @@ type CommitResponse struct {
 
 // VerifiedFragments lists the slots whose fragments were verified after the lease was issued.
 type VerifiedFragments struct {
-	ID                 videoid.ID
-	Slots              clustermap.SlotSet
-	IsLastRelease      bool // No region keeps its replicas.
-	Reserved           int64
-	PinVersion         int64 // With ResetsHeat: the pin.Entry.Version of the demotion.
-	HasAbsentCandidate bool  // Only release 0.4.0 sets and reads it.
-	CountsDemotion     bool  // The receiver counts a demotion if it drops the replica. Release 0.4.0 ignores it.
+	ID             videoid.ID
+	Slots          clustermap.SlotSet
+	IsLastRelease  bool // No region keeps its replicas.
+	Reserved       int64
+	PinVersion     int64 // With ResetsHeat: the pin.Entry.Version of the demotion.
+	ReservedFlag   bool
+	CountsDemotion bool // The receiver counts a demotion if it drops the replica.
 }
 
 // ReleaseRequest asks a holder to drop replicas.
@@ -354,10 +354,10 @@ type HeatReport struct {
 // PinRequest asks a region to hold replicas ahead of demand.
 type PinRequest struct {
 	IDs []videoid.ID
-	// Release 0.4.0 sends DurationMillis and Version in place of List.
-	DurationMillis int64
-	Version        int64
-	List           []byte // The videos' durable records. See pin.EncodeList.
+	// These two fields are unused, and keep the position of List.
+	ReservedDuration int64
+	ReservedVersion  int64
+	List             []byte // The videos' durable records. See pin.EncodeList.
 }
 
 // Inventory selects one set of a node's records in a group.
@@ -399,10 +399,10 @@ type Summary struct {
 	FragmentIndexes clustermap.SlotSet
 	HasAllVolumes   bool // No volume that has failed or is still opening may hold a record of the group.
 	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
-	// IsVerified is false only from an older release that cannot rule out an unfinished repair. That counts as LacksVideos.
-	IsVerified      bool
-	HasFailedVolume bool   // HasAllVolumes then relies on a repair, as LacksVideos does.
-	Pins            Digest // Of the pin records. Release 0.4.0 omits it.
+	// IsVerified is always true. Release 0.6.0 counts false as LacksVideos.
+	IsVerified bool
+	Reserved   bool
+	Pins       Digest // Of the pin records.
 	// AbortMarkerCount is the number of aborted uploads, each of which has two of the Tombstones.
 	AbortMarkerCount uint32
 }
@@ -417,7 +417,7 @@ type SummarizeRequest struct {
 type SummarizeResponse struct {
 	Summaries       []Summary
 	HasUnsavedState bool // A restart may make the node unsynced.
-	// CallerSequence is the highest disk sequence of the caller that the node has seen. Release 0.5.0 omits it.
+	// CallerSequence is the highest disk sequence of the caller that the node has seen.
 	CallerSequence uint64
 }
 
@@ -460,16 +460,14 @@ type ListedVideo struct {
 
 // ListVideosResponse answers a ListVideosRequest.
 type ListVideosResponse struct {
-	IsSynced bool // The node alone has a record of every video that was acknowledged from its slot.
-	Videos   []ListedVideo
-	IsIntact bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
-	// TracksRepairs is always true. Only release 0.4.0 reads it, and HasFailedVolume.
-	TracksRepairs   bool
-	IsVerified      bool // As in Summary.
-	HasFailedVolume bool
+	IsSynced   bool // The node alone has a record of every video that was acknowledged from its slot.
+	Videos     []ListedVideo
+	IsIntact   bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
+	Reserved   bool
+	IsVerified bool // As in Summary.
 }
 
-// Announcement spreads deletions to every cache. Release 0.4.0 sends one more field, a bool.
+// Announcement spreads deletions to every cache.
 type Announcement struct {
 	IDs      []videoid.ID
 	HasGap   bool // Earlier deletions were discarded before the receiver got them.

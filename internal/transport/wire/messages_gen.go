@@ -1968,8 +1968,8 @@ func (z *ListVideosRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.IsSynced)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Videos)))
 	for za0001 := range z.Videos {
@@ -1979,9 +1979,8 @@ func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Videos[za0001].IsDeleted)
 	}
 	o = msgp.AppendBool(o, z.IsIntact)
-	o = msgp.AppendBool(o, z.TracksRepairs)
+	o = msgp.AppendBool(o, z.Reserved)
 	o = msgp.AppendBool(o, z.IsVerified)
-	o = msgp.AppendBool(o, z.HasFailedVolume)
 	return
 }
 
@@ -2061,9 +2060,9 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.TracksRepairs, bts, err = msgp.ReadBoolBytes(bts)
+		z.Reserved, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "TracksRepairs")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2072,14 +2071,6 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.IsVerified, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsVerified")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasFailedVolume, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasFailedVolume")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2099,7 +2090,7 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVideosResponse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2302,8 +2293,8 @@ func (z *PinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0001])[:])
 	}
-	o = msgp.AppendInt64(o, z.DurationMillis)
-	o = msgp.AppendInt64(o, z.Version)
+	o = msgp.AppendInt64(o, z.ReservedDuration)
+	o = msgp.AppendInt64(o, z.ReservedVersion)
 	o = msgp.AppendBytes(o, z.List)
 	return
 }
@@ -2342,17 +2333,17 @@ func (z *PinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DurationMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		z.ReservedDuration, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DurationMillis")
+			err = msgp.WrapError(err, "ReservedDuration")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Version, bts, err = msgp.ReadInt64Bytes(bts)
+		z.ReservedVersion, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "ReservedVersion")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4405,7 +4396,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasAllVolumes)
 	o = msgp.AppendBool(o, z.LacksVideos)
 	o = msgp.AppendBool(o, z.IsVerified)
-	o = msgp.AppendBool(o, z.HasFailedVolume)
+	o = msgp.AppendBool(o, z.Reserved)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Pins.Count)
@@ -4635,9 +4626,9 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasFailedVolume, bts, err = msgp.ReadBoolBytes(bts)
+		z.Reserved, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasFailedVolume")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4713,7 +4704,7 @@ func (z *VerifiedFragments) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsLastRelease)
 	o = msgp.AppendInt64(o, z.Reserved)
 	o = msgp.AppendInt64(o, z.PinVersion)
-	o = msgp.AppendBool(o, z.HasAbsentCandidate)
+	o = msgp.AppendBool(o, z.ReservedFlag)
 	o = msgp.AppendBool(o, z.CountsDemotion)
 	return
 }
@@ -4771,9 +4762,9 @@ func (z *VerifiedFragments) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasAbsentCandidate, bts, err = msgp.ReadBoolBytes(bts)
+		z.ReservedFlag, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasAbsentCandidate")
+			err = msgp.WrapError(err, "ReservedFlag")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -8,7 +8,7 @@ package wire
 // Method binds an RPC method number to its request and response types.
 type Method[Request, Response any] uint8
 
-// The methods of the data path. The control plane uses the numbers from 100, and 4 must not be reused.
+// The methods of the data path. The control plane uses the numbers from 100, and 4, 92 and 97 must not be reused.
 const (
 	Ping             Method[PingRequest, PingResponse]               = 1
 	ReadChunks       Method[ReadChunksRequest, ReadChunksResponse]   = 2
@@ -46,19 +46,16 @@ const (
 	ConfirmCopy      Method[Empty, Empty]                            = 44
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45
 
-	ChargeRepair Method[RepairBytes, RepairBytes] = 87 // Release 0.5.0 lacks it.
+	ChargeRepair Method[RepairBytes, RepairBytes] = 87
 
 	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83
 	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91
 
-	ReservePinVersion Method[PinVersionRequest, PinVersionResponse] = 92 // Only release 0.4.0 calls it.
-	ReadPins          Method[IDList, PinStates]                     = 93 // Needs clustermap.FormatVersion2.
-	WritePins         Method[WritePinsRequest, StatusList]          = 94 // Needs clustermap.FormatVersion2.
-	PullPins          Method[PullPinsRequest, PulledPins]           = 95 // Needs a receiver whose Summary has Pins.
+	ReadPins  Method[IDList, PinStates]            = 93
+	WritePins Method[WritePinsRequest, StatusList] = 94
+	PullPins  Method[PullPinsRequest, PulledPins]  = 95
 
-	ReadTombstones Method[IDList, TombstoneAnswers] = 60 // Release 0.4.0 lacks it.
+	ReadTombstones Method[IDList, TombstoneAnswers] = 60
 	// RelayLookup makes the receiver ask a read quorum. It answers StatusDeleted, StatusOK, or StatusFailed without a quorum.
-	RelayLookup Method[IDList, StatusList] = 61 // Release 0.4.0 lacks it.
-	// FindTombstone is the RelayLookup that release 0.4.0 sends. That release answers it without a quorum.
-	FindTombstone Method[IDList, StatusList] = 97
+	RelayLookup Method[IDList, StatusList] = 61
 )

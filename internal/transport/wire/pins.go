@@ -37,7 +37,7 @@ type WritePinsRequest struct {
 type PullPinsRequest struct {
 	Group      uint32
 	BucketSums []uint64 // The sender's Digest.Sum of each bucket, without the records that the receiver has evicted.
-	// EvictedExpiry is the sender's pin.Table.GetEvictedExpiry. Release 0.5.0 omits it.
+	// EvictedExpiry is the sender's pin.Table.GetEvictedExpiry.
 	EvictedExpiry uint32
 }
 

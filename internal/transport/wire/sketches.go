@@ -9,7 +9,7 @@ import "github.com/coralreel/coralreel/internal/core/videoid"
 //msgp:replace Inventory with:uint8
 //msgp:replace videoid.Prefix with:uint64
 
-// The methods of set reconciliation. They need clustermap.FormatVersion2.
+// The methods of set reconciliation.
 const (
 	SketchInventories Method[SketchRequest, SketchResponse] = 84
 	FindVideos        Method[FindVideosRequest, IDList]     = 85

@@ -8,7 +8,7 @@ import "github.com/coralreel/coralreel/internal/core/clustermap"
 //msgp:replace clustermap.NodeIndex with:int32
 //msgp:vartuple RegisterUploadsRequest
 
-// The methods of the directory of waiting uploads. They need clustermap.FormatVersion2.
+// The methods of the directory of waiting uploads.
 const (
 	RegisterUploads Method[RegisterUploadsRequest, Empty] = 72
 	LocateUpload    Method[FindUploadRequest, NodeList]   = 73 // It returns the registered gateway, or no node.

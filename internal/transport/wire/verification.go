@@ -1,4 +1,4 @@
 package wire
 
-// VerifyReplicas makes the receiver read each of its replicas back, whole and from the device. Release 0.4.0 lacks it.
+// VerifyReplicas makes the receiver read each of its replicas back, whole and from the device.
 const VerifyReplicas Method[IDList, StatusList] = 58

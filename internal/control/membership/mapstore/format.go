@@ -15,7 +15,6 @@ func (s *Store) GetState() protocol.MapState {
 		EpochMessage:        protocol.EpochMessage{Epoch: current.Epoch},
 		FormatVersion:       current.FormatVersion,
 		NewestFormatVersion: clustermap.NewestFormatVersion,
-		Incarnation:         s.incarnation,
 		ReservedGeneration:  s.GetReservedGeneration(),
 	}
 }

@@ -15,7 +15,7 @@ func TestNewerMapWithLowerFormatVersionIsRejected(t *testing.T) {
 	current := membershiptest.CreateMap(t, 4)
 	store := membershiptest.OpenStore(t, current)
 	lowered := membershiptest.AdvanceMap(current).Clone()
-	lowered.FormatVersion = clustermap.FormatVersion1
+	lowered.FormatVersion = clustermap.MinFormatVersion
 	if err := store.Install(lowered); err == nil || store.GetMap().FormatVersion != current.FormatVersion {
 		t.Errorf("err=%v formatVersion=%d", err, store.GetMap().FormatVersion)
 	}

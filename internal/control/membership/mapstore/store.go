@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -46,7 +45,6 @@ type Options struct {
 // Store is safe for concurrent use.
 type Store struct {
 	options        Options
-	incarnation    uint64 // See protocol.MapState.
 	current        atomic.Pointer[clustermap.Map]
 	writers        map[string]*directoryWriter // by directory; guarded by installMutex
 	bootstrapEpoch clustermap.Epoch            // Of Options.BootstrapMapPath, or 0.
@@ -81,7 +79,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{options: options, incarnation: rand.Uint64(), writers: map[string]*directoryWriter{}, fetches: map[string]*fetch{}}
+	store := &Store{options: options, writers: map[string]*directoryWriter{}, fetches: map[string]*fetch{}}
 	for _, directory := range directories {
 		store.writers[directory] = &directoryWriter{}
 	}

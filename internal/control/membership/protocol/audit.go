@@ -13,7 +13,7 @@ const (
 type ChangeMessage struct {
 	ChangeRequest
 	Caller audit.Caller `json:"caller"`
-	// Leadership is the one under which the sender chose the controller. Release 0.5.0 omits it.
+	// Leadership is the one under which the sender chose the controller.
 	Leadership Leadership `json:"leadership,omitzero"`
 	// DeadlineMillis is the ControllerState.ClockMillis after which the controller commits nothing, or 0. The sender
 	// reports an unknown outcome only after it, because a cut link can deliver the request at any later time.

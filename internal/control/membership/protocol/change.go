@@ -61,11 +61,6 @@ func CountRemovedNodes(current *clustermap.Map) (nodeCount int) {
 	return nodeCount
 }
 
-// NeedsFormatVersion2 reports whether a controller of release 0.4.0 would ignore a part of the request.
-func (request ChangeRequest) NeedsFormatVersion2() bool {
-	return request.HasSettings() || request.Cell != nil || len(request.SetWeights) > 0 || request.CountMemberChanges() > 0
-}
-
 // HasRemovals reports whether the request removes nodes.
 func (request ChangeRequest) HasRemovals() bool {
 	return len(request.Remove) > 0 || request.RebuildRegion != ""

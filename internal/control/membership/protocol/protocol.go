@@ -68,7 +68,7 @@ type Heartbeat struct {
 	CannotStore bool `json:"cannot_store,omitempty"`
 	// FreeBytes is what its capacity tier can still accept. It is nil before the first measurement.
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
-	// StoredBytes is the size of its records, and is set together with FreeBytes. Release 0.5.0 omits the fast tier.
+	// StoredBytes is the size of its records, and is set together with FreeBytes.
 	StoredBytes int64 `json:"stored_bytes,omitempty"`
 	// ReservedGeneration is as in MapState.
 	ReservedGeneration uint64 `json:"reserved_generation,omitempty"`
@@ -112,7 +112,7 @@ type ControllerState struct {
 	Leader string           `json:"leader,omitempty"`
 	// RaftTerm changes with each election.
 	RaftTerm uint64 `json:"raft_term,omitempty"`
-	// ClockMillis is the controller's time, which no adjustment of its machine's clock changes. Release 0.5.0 omits it.
+	// ClockMillis is the controller's time, which no adjustment of its machine's clock changes.
 	ClockMillis int64 `json:"clock_millis,omitempty"`
 	// Problem says why the controller refuses changes. It is empty if it accepts them.
 	Problem string `json:"problem,omitempty"`

@@ -14,7 +14,7 @@ type StateReply struct {
 	Settings   SettingsSummary `json:"settings,omitzero"`
 	// Disk is nil before the first measurement.
 	Disk *DiskSpace `json:"disk,omitempty"`
-	// NewestFormatVersion is that of the controller's release. Release 0.4.0 omits it.
+	// NewestFormatVersion is that of the controller's release.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 }
 

@@ -5,12 +5,11 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/audit"
 )
 
-// MapState answers MethodGetEpoch and MethodPrepareUpgrade. Release 0.4.0 sends only the epoch.
+// MapState answers MethodGetEpoch and MethodPrepareUpgrade.
 type MapState struct {
 	EpochMessage
 	FormatVersion       clustermap.FormatVersion `json:"format_version"`        // Of the process's map.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version"` // Of the process's release.
-	Incarnation         uint64                   `json:"incarnation"`           // Random for each run. Only release 0.5.0 reads it.
 	// ReservedGeneration is that of the last Reservation that the process has granted.
 	ReservedGeneration uint64 `json:"reserved_generation,omitempty"`
 }

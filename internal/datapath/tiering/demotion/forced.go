@@ -142,7 +142,7 @@ func (queue *forcedQueue) awaitResult(ctx context.Context, id videoid.ID) error 
 // Demote makes a video cold now, by the same steps as the policy's demotions. It ends the video's pins, and resets its
 // heat. Once it has its version, the demotion continues if ctx ends, but ends no pin that is requested later.
 func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
-	if err := cmp.Or(demoter.Pins.CheckFinalized(), demoter.checkNotPaused()); err != nil {
+	if err := demoter.checkNotPaused(); err != nil {
 		return err
 	}
 	return demoter.forced.awaitResult(ctx, id)

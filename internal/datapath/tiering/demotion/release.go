@@ -59,7 +59,6 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 		}
 	}
 	coordinator.releaseOnPreviousHolders(ctx, videos, locationsByVideo)
-	coordinator.detectUnreportedPins(ctx, videos)
 	var misplaced []wire.VerifiedFragments
 	for index, video := range videos {
 		if !view.IsStripeDurable(video.id.GetGroup(), locationsByVideo[index].Fragments) {
@@ -143,10 +142,6 @@ func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, r
 		}
 	}
 	statuses, err := demoter.releaseUnlessStalled(ctx, ids, request, origin.Epoch)
-	// The save follows the release, which may free the space for it.
-	if err == nil && request.ResetsHeat {
-		err = demoter.Pins.SaveBeforeFinalization(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}

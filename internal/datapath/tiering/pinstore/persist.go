@@ -1,7 +1,6 @@
 package pinstore
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -37,8 +36,8 @@ type levelWriter struct {
 	// levelKeys holds, for each level but the last, the videos that its next write must include.
 	levelKeys [levelCount - 1]keySet
 	hasLevels bool
-	// regionalValue is the stored value in the format of release 0.4.0, or nil.
-	regionalValue []byte
+	// hasRegionalValue is true until a level has replaced the value that releases up to 0.4.0 store.
+	hasRegionalValue bool
 }
 
 func newLevelWriter() levelWriter {
@@ -60,7 +59,7 @@ func (store *Store) loadRecords() {
 		data := store.loadValue(getLevelName(level), level)
 		store.writer.hasLevels = store.writer.hasLevels || data != nil
 	}
-	store.writer.regionalValue = store.loadValue(blobstore.PinsValueName, 0)
+	store.writer.hasRegionalValue = store.loadValue(blobstore.PinsValueName, 0) != nil
 }
 
 func (store *Store) loadValue(name string, level int) []byte {
@@ -91,18 +90,11 @@ func (store *Store) SaveRecords(ctx context.Context) error {
 		return err
 	}
 	defer writer.lock.Release(1)
-	// Stored levels prove the finalization to a node that has restarted with an older map.
-	usesLevels := writer.hasLevels || store.CheckFinalized() == nil
-	needsConversion := usesLevels && (writer.regionalValue != nil || !writer.hasLevels && requiredRevision > 0)
-	if writer.savedRevision >= requiredRevision && !needsConversion {
+	if writer.savedRevision >= requiredRevision && !writer.hasRegionalValue {
 		return nil
 	}
 	revision := store.collectChanges()
-	saveValue := store.saveRegionalValue
-	if usesLevels {
-		saveValue = store.saveLevel
-	}
-	if err := saveValue(); err != nil {
+	if err := store.saveLevel(); err != nil {
 		return fmt.Errorf("save pin records: %w", err)
 	}
 	writer.savedRevision = revision
@@ -133,7 +125,13 @@ func (store *Store) saveLevel() error {
 	for lowerLevel := range level {
 		writer.levelKeys[lowerLevel] = keySet{}
 	}
-	return store.replaceRegionalValue(nil)
+	if writer.hasRegionalValue {
+		if err := store.Local.SetValue(blobstore.PinsValueName, nil); err != nil {
+			return err
+		}
+		writer.hasRegionalValue = false
+	}
+	return nil
 }
 
 func (store *Store) selectLevel() (level int, list pin.List) {
@@ -148,22 +146,4 @@ func (store *Store) selectLevel() (level int, list pin.List) {
 	defer store.mutex.Unlock()
 	records := slices.Collect(store.table.IterateRecords(store.table.ListGroups()...))
 	return levelCount - 1, pin.List{VersionFloor: store.table.GetVersionFloor(), Records: records}
-}
-
-func (store *Store) saveRegionalValue() error {
-	store.mutex.Lock()
-	groups := store.table.ListGroups()
-	store.mutex.Unlock()
-	return store.replaceRegionalValue(store.encodeRegionalList(groups))
-}
-
-func (store *Store) replaceRegionalValue(data []byte) error {
-	if bytes.Equal(data, store.writer.regionalValue) {
-		return nil
-	}
-	if err := store.Local.SetValue(blobstore.PinsValueName, data); err != nil {
-		return err
-	}
-	store.writer.regionalValue = data
-	return nil
 }

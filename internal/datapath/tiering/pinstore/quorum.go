@@ -26,8 +26,6 @@ const (
 
 // The errors of a request. Only after ErrNotDurable may it still take effect.
 var (
-	ErrNotFinalized = errors.New("promote and demote are unavailable until `coralreel cluster upgrade` has finalized the upgrade; " +
-		"`coralreel demote --keep-pins` works meanwhile")
 	ErrNoReadQuorum = errors.New("too few replica candidates reported the video's pins")
 	ErrNotDurable   = errors.New("too few replica candidates stored the request, which may still take effect, so repeat it")
 )
@@ -63,18 +61,10 @@ func EncodeOutcomes(outcomes []Outcome, targets []peer.Target) []byte {
 	return pin.EncodeList(pin.List{Records: records})
 }
 
-// CheckFinalized returns ErrNotFinalized while the cluster may have nodes of release 0.4.0.
-func (store *Store) CheckFinalized() error {
-	if !store.Network.GetView().AllowsFormat(clustermap.FormatVersion2) {
-		return ErrNotFinalized
-	}
-	return nil
-}
-
 // WriteRequest makes request durable, with a version above that of every earlier acknowledged request.
 func (store *Store) WriteRequest(ctx context.Context, request Request) []Outcome {
 	clocks := newClockSamples(store.Clock)
-	errs := slices.Repeat([]error{store.CheckFinalized()}, len(request.IDs))
+	errs := make([]error, len(request.IDs))
 	records, highestVersions := store.readRecords(ctx, request.IDs, clocks, errs)
 	startedAt, now := clocks.computeMedianTimes()
 	var entry pin.Entry

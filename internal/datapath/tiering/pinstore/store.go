@@ -4,8 +4,7 @@
 // to all of them (quorum.go). It succeeds only if that write satisfies the durability rule, so every later read quorum
 // sees it. A candidate that missed a write, or has lost its disks, pulls the records in the repair round that pulls
 // the tombstones, and is part of no read quorum before that round has ended (pull.go). Each node keeps its records in
-// memory, and persists them in levels (persist.go). Until an upgrade is finalized, it also exchanges the entries of
-// its own region with nodes of release 0.4.0 (upgrade.go).
+// memory, and persists them in levels (persist.go).
 package pinstore
 
 import (
@@ -72,7 +71,6 @@ func Open(options Options) *Store {
 	peer.Handle(options.Network, wire.ReadPins, store.handleRead)
 	peer.Handle(options.Network, wire.WritePins, store.handleWrite)
 	peer.Handle(options.Network, wire.PullPins, store.handlePull)
-	peer.Handle(options.Network, wire.ReservePinVersion, store.handleReserveVersion)
 	return store
 }
 
@@ -153,16 +151,16 @@ func (store *Store) SelectKeys(group uint32, isSelected func(pin.Entry) bool) (k
 	return keys
 }
 
-// ApplyPins merges the pins of a request for replicas, whose write this node may have missed.
-func (store *Store) ApplyPins(ctx context.Context, request *wire.PinRequest) []error {
-	if len(request.List) == 0 {
-		return store.storeRegionalPins(ctx, request)
+// EncodeRegionalEntries returns this region's entries of ids, for wire.ShareDemand.
+func (store *Store) EncodeRegionalEntries(ids []videoid.ID) []byte {
+	keys := make([]pin.Key, len(ids))
+	for index, id := range ids {
+		keys[index] = pin.GetKey(id)
 	}
-	return slices.Repeat([]error{store.MergeEncodedList(request.List)}, len(request.IDs))
+	return pin.EncodeRegionalList(store.listRecords(keys).Records, store.region)
 }
 
-// ApplyDemotions merges the demotions of a forced release into this node's region. This node may have missed their
-// write, and a coordinator of release 0.4.0 makes none, so SaveBeforeFinalization must precede the answer.
+// ApplyDemotions merges the demotions of a forced release into this node's region. This node may have missed their write.
 func (store *Store) ApplyDemotions(videos []wire.VerifiedFragments) {
 	var list pin.List
 	for _, video := range videos {

@@ -74,7 +74,7 @@ func (promoter *Promoter) excludeUnreplacedPins(view peer.View, releasable []vid
 	})
 	for _, handoff := range unreplaced {
 		group := handoff.id.GetGroup()
-		handoff.targets = view.GetResponsiveSlots(group, getPinnableSlots(view, group, view.Region)&^handoff.targets)
+		handoff.targets = view.GetResponsiveSlots(group, view.GetRegionCandidates(group, view.Region)&^handoff.targets)
 		if slot, isHolder := view.FindSlot(group, view.Self); isHolder {
 			handoff.targets = handoff.targets.Without(slot)
 		}
@@ -151,17 +151,8 @@ func (promoter *Promoter) sendReplicas(view peer.View, handoffs []*replicaHandof
 	}
 }
 
-func (promoter *Promoter) handleShareDemand(ctx context.Context, _ peer.Origin, request *wire.DemandRequest) (*wire.DemandResponse, error) {
-	err := errors.Join(promoter.Pins.MergeEncodedList(request.Pins), promoter.Heat.MergeHeat(request))
-	if err == nil && len(request.Pins) > 0 {
-		err = promoter.Pins.SaveBeforeFinalization(ctx)
-	}
-	// Only release 0.4.0 sends digests. They cover records that this node does not keep, so it asks for every group.
-	response := &wire.DemandResponse{}
-	for _, digest := range request.Digests {
-		response.DifferingGroups = append(response.DifferingGroups, digest.Group)
-	}
-	return response, err
+func (promoter *Promoter) handleShareDemand(_ context.Context, _ peer.Origin, request *wire.DemandRequest) (*wire.DemandResponse, error) {
+	return &wire.DemandResponse{}, errors.Join(promoter.Pins.MergeEncodedList(request.Pins), promoter.Heat.MergeHeat(request))
 }
 
 // selectReleasable returns the videos whose handoff has succeeded, or has been failing for handoffTimeout.

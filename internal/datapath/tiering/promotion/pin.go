@@ -133,7 +133,7 @@ func (answers pinAnswers) selectNextSlots(view peer.View, group uint32, regions 
 				return 0
 			}
 		}
-		slots |= selectHolders(view, group, eligible&getPinnableSlots(view, group, region), max(missingCount, 0))
+		slots |= selectHolders(view, group, eligible&view.GetRegionCandidates(group, region), max(missingCount, 0))
 	}
 	return slots
 }
@@ -175,7 +175,7 @@ func combineOutcomes(clusterMap *clustermap.Map, regions []int, outcomes [cluste
 }
 
 func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
-	errs := promoter.Pins.ApplyPins(ctx, request)
+	errs := slices.Repeat([]error{promoter.Pins.MergeEncodedList(request.List)}, len(request.IDs)) // This node may have missed their write.
 	if err := promoter.Local.RunUnlessStalled(func() error {
 		// A release that has checked for the pins before their arrival must end before the replicas count as present.
 		unlock, err := promoter.Heat.LockVideos(ctx, request.IDs)

@@ -139,13 +139,3 @@ func selectHolders(view peer.View, group uint32, candidates clustermap.SlotSet, 
 	slots := view.SelectSlots(group, candidates, health.Suspect, count)
 	return slots | view.SelectSlots(group, candidates&^slots, health.Unresponsive, count-slots.Count())
 }
-
-// getPinnableSlots returns the candidates of region that keep a pinned replica. Before clustermap.FormatVersion3 those are
-// only the acting primaries, because any other node of release 0.5.0 releases it after handoffTimeout.
-func getPinnableSlots(view peer.View, group uint32, region int) clustermap.SlotSet {
-	candidates := view.GetRegionCandidates(group, region)
-	if view.AllowsFormat(clustermap.FormatVersion3) {
-		return candidates
-	}
-	return selectHolders(view, group, candidates, clustermap.PrimaryCount)
-}
