@@ -119,6 +119,12 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 		fmt.Fprintf(output, "The nodes serve HTTPS. To trust the cluster's CA:\n  export %s=%s\n",
 			config.CAFileVariable, quoteShellWord(filepath.Join(authorityDirectory, "ca.crt")))
 	}
+	if topology.Public == nil {
+		fmt.Fprintln(output, "For viewers to read straight from the nodes, add the table [public]: see docs/deployment.md.")
+	} else {
+		fmt.Fprintf(output, "Before a node starts, it needs a certificate for its name in %s, and viewers need that name in DNS.\n",
+			topology.Public.URL)
+	}
 	return nil
 }
 

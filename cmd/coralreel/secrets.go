@@ -42,7 +42,8 @@ The cluster key never changes, because every video ID depends on it.`
 	var flags secretsFlags
 	command.PersistentFlags().StringVarP(&flags.outputDirectory, "output", "o", "deployment", "output `DIR` of 'coralreel init'")
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
-	command.AddCommand(newEnableTLSCommand(&flags), newIssueTokenCommand(&flags), newRevokeTokenCommand(&flags), newListTokensCommand(&flags))
+	command.AddCommand(newEnableTLSCommand(&flags), newIssueTokenCommand(&flags), newRevokeTokenCommand(&flags), newListTokensCommand(&flags),
+		newBrowserCACommand(&flags))
 	for _, step := range []rotationStep{
 		{"renew", "Give every process a new key and certificate", nil, ""},
 		{"add-tokens", "Generate a new token of each kind and name, and keep the old ones valid", (*secrets.Authority).AddTokens,

@@ -20,10 +20,8 @@ func CheckConfiguration(configuration config.Config, options RunOptions, logger 
 	if err := process.loadCredentials(); err != nil {
 		return err
 	}
-	loadTLSConfig := process.credentials.LoadListenerTLSConfig
-	_, publicErr := loadTLSConfig(secrets.UseHTTP, configuration.HTTP.TLSCertificateFile, configuration.HTTP.TLSKeyFile)
-	_, adminErr := loadTLSConfig(secrets.UseAdmin, configuration.Admin.TLSCertificateFile, configuration.Admin.TLSKeyFile)
-	return errors.Join(publicErr, adminErr, configuration.CheckNodeListeners(), checkStorage(configuration, options))
+	_, certificateErr := process.loadListenerCertificates()
+	return errors.Join(certificateErr, configuration.CheckNodeListeners(), checkStorage(configuration, options))
 }
 
 func checkStorage(configuration config.Config, options RunOptions) error {

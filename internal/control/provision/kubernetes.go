@@ -17,6 +17,8 @@ type Kubernetes struct {
 	FastVolume       KubernetesVolume `toml:"fast_volume"`
 	CapacityVolume   KubernetesVolume `toml:"capacity_volume"`
 	ControllerVolume KubernetesVolume `toml:"controller_volume"`
+	// PublicAccess is how viewers reach a node if the topology has the table public: load_balancer, or host_port.
+	PublicAccess string `toml:"public_access"`
 }
 
 // KubernetesVolume describes the claim of one directory. An empty StorageClass means the default one.
@@ -49,8 +51,14 @@ type workload struct {
 	HasTLS             bool // on the port of the health check
 	Ports              []workloadPort
 	Volumes            []workloadVolume
+	Public             *workloadPublic // nil unless viewers reach the process
 
 	regionHost string // of the Service that balances over the region's nodes
+}
+
+type workloadPublic struct {
+	Host, Port, CertificateDirectory string
+	UsesHostPort                     bool
 }
 
 type workloadPort struct{ Name, Number string }
@@ -89,6 +97,7 @@ func (p *plan) planWorkload(role, host string, region Region, configuration conf
 	planned.addPort("public", configuration.HTTP.ListenAddress)
 	planned.addPort("admin", configuration.Admin.ListenAddress)
 	return errors.Join(
+		planned.addPublicAccess(process, normalizeName(p.kubernetes.PublicAccess)),
 		planned.addVolumes("fast", p.kubernetes.FastVolume, configuration.Storage.FastDirectories...),
 		planned.addVolumes("capacity", p.kubernetes.CapacityVolume, configuration.Storage.CapacityDirectories...))
 }
@@ -121,6 +130,18 @@ func newWorkload(role, host string, region Region, image string) (*workload, err
 func (w *workload) addPort(name, listenAddress string) {
 	_, number, _ := net.SplitHostPort(listenAddress) // Package config has validated it.
 	w.Ports = append(w.Ports, workloadPort{Name: name, Number: number})
+}
+
+func (w *workload) addPublicAccess(process *processPlan, access string) error {
+	if access != "" && access != "load_balancer" && access != "host_port" {
+		return fmt.Errorf(`kubernetes.public_access=%q: expected "load_balancer" or "host_port"`, access)
+	}
+	if process.publicHost != "" {
+		w.Public = &workloadPublic{
+			Host: process.publicHost, Port: process.publicPort, CertificateDirectory: publicCertificateDirectory, UsesHostPort: access == "host_port",
+		}
+	}
+	return nil
 }
 
 // addVolumes gives each of directories a claim of its own.

@@ -66,7 +66,7 @@ func (p *plan) checkMachinesStayWhole(clusterMap *clustermap.Map, movedNodes []p
 
 // DescribeController returns the entry that topology has for the named controller.
 func DescribeController(topology Topology, name string) (*protocol.ControllerSpec, error) {
-	topology.IsPlaintext = true // It affects only nodes, and accepts their URLs with either scheme.
+	topology.IsPlaintext = topology.Public == nil // It affects only nodes, and accepts their URLs with either scheme.
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)

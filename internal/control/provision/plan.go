@@ -32,6 +32,7 @@ type plan struct {
 	processes []processPlan
 
 	isPlaintext bool
+	public      *Public     // may be nil
 	kubernetes  *Kubernetes // may be nil
 	shared      config.Values
 	owners      map[string]string // of each name, address and directory, to detect a second use
@@ -44,11 +45,16 @@ type processPlan struct {
 	settings   config.Values // without those of listener
 	listener   listenerPlan
 	workload   *workload // nil without Kubernetes
+
+	publicHost, publicPort string // of a node, if the topology has the table public
 }
 
 func buildPlan(topology Topology) (*plan, error) {
 	if len(topology.Regions) != clustermap.RegionCount {
 		return nil, fmt.Errorf("the topology has %d regions, expected %d", len(topology.Regions), clustermap.RegionCount)
+	}
+	if err := topology.validatePublic(); err != nil {
+		return nil, err
 	}
 	shared, err := parseSettings(topology.Settings)
 	if err != nil {
@@ -58,7 +64,9 @@ func buildPlan(topology Topology) (*plan, error) {
 	if err := sharedConfig.Apply(shared, ""); err != nil {
 		return nil, err
 	}
-	result := &plan{isPlaintext: topology.IsPlaintext, kubernetes: topology.Kubernetes, shared: shared, owners: map[string]string{}}
+	result := &plan{
+		isPlaintext: topology.IsPlaintext, public: topology.Public, kubernetes: topology.Kubernetes, shared: shared, owners: map[string]string{},
+	}
 	for regionIndex, region := range topology.Regions {
 		if err := result.addRegion(regionIndex, region); err != nil {
 			return nil, fmt.Errorf("region %q: %w", region.Name, err)
@@ -124,6 +132,9 @@ func (p *plan) addNode(region Region, node Node) error {
 		return err
 	}
 	added := &p.processes[len(p.processes)-1]
+	if node.URL, err = p.planPublicURL(added, region.Name, node.URL, effective.HTTP.ListenAddress); err != nil {
+		return err
+	}
 	publicURL, publicErr := p.planListener(added, listenerSpec{"http", "url", node.URL, process.Host, process.Port})
 	adminURL, adminErr := p.planListener(added, listenerSpec{"admin", "admin_url", node.AdminURL, process.Host, process.Port + 1})
 	spec := placement.NodeSpec{

@@ -90,7 +90,7 @@ func TestInvalidTopologyNamesTheCauseAndWritesNothing(t *testing.T) {
 	testCases := []struct{ oldText, newText, expectedText string }{
 		{node, `{ host = "a", wieght = 2 }`, "wieght"},
 		{node, `{ host = "a", weight = 0 }`, "weight must be positive"},
-		{node, `{ host = "a", weight = "big" }`, "line 40"},
+		{node, `{ host = "a", weight = "big" }`, "line 46"},
 		{node, `{ name = "a" }`, "host must be"},
 		{node, `{ host = "a:7000" }`, "without a scheme or port"},
 		{node, `{ host = "a", name = "../a" }`, `name "../a"`},

@@ -62,6 +62,24 @@ func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) 
 	return issued, nil
 }
 
+// CreateBrowserCA returns a certificate of the CA of outputDirectory that is valid only for the names of its nodes.
+func CreateBrowserCA(outputDirectory string) (certificatePEM []byte, err error) {
+	authority, err := lockAuthority(outputDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("the CA certificate for browsers needs the output directory of the cluster: %w", err)
+	}
+	defer authority.Close()
+	processes, err := listCredentialsDirectories(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var directories []string
+	for _, process := range processes {
+		directories = append(directories, process.Directory)
+	}
+	return authority.CreateBrowserCA(directories)
+}
+
 func listCredentialsDirectories(outputDirectory string) (processes []IssuedProcess, err error) {
 	for _, parentDirectory := range []string{GetControllerDirectory(outputDirectory, ""), GetNodeDirectory(outputDirectory, "")} {
 		entries, err := os.ReadDir(parentDirectory)

@@ -38,6 +38,7 @@ type Topology struct {
 	IsPlaintext bool           `toml:"plaintext"`
 	Settings    map[string]any `toml:"settings"`
 	Regions     []Region       `toml:"regions"`
+	Public      *Public        `toml:"public"`
 	Kubernetes  *Kubernetes    `toml:"kubernetes"`
 }
 

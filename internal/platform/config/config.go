@@ -55,6 +55,9 @@ type HTTP struct {
 	DrainPeriod        time.Duration
 	AccessLogFile      string
 	AccessLogSampling  int // The log has one video in this many.
+
+	// Clients that ask for a name of this certificate get it instead of TLSCertificateFile.
+	PublicCertificateFile, PublicKeyFile string
 }
 
 // Admin configures the admin listener.
@@ -184,6 +187,9 @@ func (c *Config) applyFile(path string) (Values, error) {
 func (c *Config) Validate() error {
 	if (c.HTTP.TLSCertificateFile == "") != (c.HTTP.TLSKeyFile == "") {
 		return errors.New("http.tls_certificate_file and http.tls_key_file must be set together")
+	}
+	if (c.HTTP.PublicCertificateFile == "") != (c.HTTP.PublicKeyFile == "") {
+		return errors.New("http.public_certificate_file and http.public_key_file must be set together")
 	}
 	if (c.Admin.TLSCertificateFile == "") != (c.Admin.TLSKeyFile == "") {
 		return errors.New("admin.tls_certificate_file and admin.tls_key_file must be set together")

@@ -27,6 +27,8 @@ func (c *Config) getFields() map[string]field {
 		"http.max_connections":              bindField(&c.HTTP.MaxConnections, newIntegerParser(1, math.MaxInt32)),
 		"http.tls_certificate_file":         bindPath(&c.HTTP.TLSCertificateFile),
 		"http.tls_key_file":                 bindPath(&c.HTTP.TLSKeyFile),
+		"http.public_certificate_file":      bindPath(&c.HTTP.PublicCertificateFile),
+		"http.public_key_file":              bindPath(&c.HTTP.PublicKeyFile),
 		KeyDrainPeriod:                      bindField(&c.HTTP.DrainPeriod, newDurationParser(0)),
 		"http.access_log_file":              bindPath(&c.HTTP.AccessLogFile),
 		"http.access_log_sampling":          bindField(&c.HTTP.AccessLogSampling, newIntegerParser(1, math.MaxInt32)),

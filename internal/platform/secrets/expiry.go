@@ -19,6 +19,7 @@ const (
 	UseProcess CertificateUse = "process"
 	UseCA      CertificateUse = "ca"
 	UseHTTP    CertificateUse = "http"
+	UsePublic  CertificateUse = "public"
 	UseAdmin   CertificateUse = "admin"
 )
 

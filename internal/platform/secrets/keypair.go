@@ -9,6 +9,8 @@ import (
 	"time"
 )
 
+var settingPrefixes = map[CertificateUse]string{UseHTTP: "http.tls", UsePublic: "http.public", UseAdmin: "admin.tls"}
+
 // listenerKeyPair is the reloadable key pair of an HTTP listener.
 type listenerKeyPair struct {
 	use                      CertificateUse
@@ -29,6 +31,17 @@ func (credentials *Credentials) LoadListenerTLSConfig(use CertificateUse, certif
 	if certificatePath == "" {
 		return nil, nil
 	}
+	listener, err := credentials.addListener(use, certificatePath, keyPath)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &listener.current.Load().pair, nil },
+	}, nil
+}
+
+func (credentials *Credentials) addListener(use CertificateUse, certificatePath, keyPath string) (*listenerKeyPair, error) {
 	listener := &listenerKeyPair{use: use, certificatePath: certificatePath, keyPath: keyPath}
 	chain, err := listener.readChain()
 	if err != nil {
@@ -38,10 +51,7 @@ func (credentials *Credentials) LoadListenerTLSConfig(use CertificateUse, certif
 	credentials.listenersMutex.Lock()
 	defer credentials.listenersMutex.Unlock()
 	credentials.listeners = append(credentials.listeners, listener)
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &listener.current.Load().pair, nil },
-	}, nil
+	return listener, nil
 }
 
 func (credentials *Credentials) getListeners() []*listenerKeyPair {
@@ -56,7 +66,7 @@ func (listener *listenerKeyPair) readChain() (chain *certificateChain, err error
 		chain.certificates, err = x509.ParseCertificates(slices.Concat(chain.pair.Certificate...))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load %s.tls_certificate_file and %[1]s.tls_key_file: %w", listener.use, err)
+		return nil, fmt.Errorf("load %s_certificate_file and %[1]s_key_file: %w", settingPrefixes[listener.use], err)
 	}
 	return chain, nil
 }
@@ -69,7 +79,7 @@ func (listener *listenerKeyPair) readValidChain() (*certificateChain, error) {
 	}
 	for _, certificate := range chain.certificates {
 		if err := checkValidity(certificate, time.Now()); err != nil {
-			return nil, fmt.Errorf("%s.tls_certificate_file=%q: %w", listener.use, listener.certificatePath, err)
+			return nil, fmt.Errorf("%s_certificate_file=%q: %w", settingPrefixes[listener.use], listener.certificatePath, err)
 		}
 	}
 	return chain, nil

@@ -63,26 +63,34 @@ func (authority *Authority) writeListenerCertificate(directory string, hosts []s
 
 // renewListenerCertificate reissues the listener certificate of directory for the same hosts, if there is one.
 func (authority *Authority) renewListenerCertificate(directory string) error {
-	path := filepath.Join(directory, ListenerCertificateFile)
-	certificatePEM, err := readTextFile(path)
+	certificate, err := readListenerCertificate(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	block, _ := pem.Decode(certificatePEM)
-	if block == nil {
-		return fmt.Errorf("path=%q has no PEM certificate", path)
-	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return fmt.Errorf("parse certificate: path=%q: %w", path, err)
 	}
 	hosts := certificate.DNSNames
 	for _, address := range certificate.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
 	return authority.writeListenerCertificate(directory, hosts)
+}
+
+func readListenerCertificate(directory string) (*x509.Certificate, error) {
+	path := filepath.Join(directory, ListenerCertificateFile)
+	certificatePEM, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(certificatePEM)
+	if block == nil {
+		return nil, fmt.Errorf("path=%q has no PEM certificate", path)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate: path=%q: %w", path, err)
+	}
+	return certificate, nil
 }
 
 // LoadListenerRoots returns the CAs of the cluster and of the system, which sign the certificates

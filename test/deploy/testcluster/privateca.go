@@ -17,7 +17,7 @@ import (
 
 // PrivateCA is an operator's CA for the HTTP listeners and the proxies. It is unrelated to the cluster's CA.
 type PrivateCA struct {
-	// ServerPath holds a certificate for 127.0.0.1, followed by its key.
+	// ServerPath holds a certificate for 127.0.0.1 and localhost, followed by its key.
 	CertificatePath, ServerPath string
 
 	t           *testing.T
@@ -37,7 +37,9 @@ func newPrivateCA(t *testing.T, directory string) *PrivateCA {
 
 // IssueServerCertificate replaces ServerPath, and returns the new certificate.
 func (ca *PrivateCA) IssueServerCertificate() *x509.Certificate {
-	certificate, key := ca.createCertificate(&x509.Certificate{Subject: pkix.Name{CommonName: "videos"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}})
+	certificate, key := ca.createCertificate(&x509.Certificate{
+		Subject: pkix.Name{CommonName: "videos"}, DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	})
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
 	Require(ca.t, err)
 	Require(ca.t, os.WriteFile(ca.ServerPath, append(encodePEM("CERTIFICATE", certificate.Raw), encodePEM("PRIVATE KEY", keyDER)...), 0o600))
