@@ -119,6 +119,9 @@ func (process *process) run(ctx context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
+	if err := membership.CheckRaisedMap(ctx, process.agent.GetMap(), process.credentials, configuration.Network.SourceAddress); err != nil {
+		return err
+	}
 	gate := admission.NewGate()
 	gate.WatchSaturation(process.scheduling.IsSaturated)
 	process.loops, err = eventloop.NewGroup(eventloop.Options{

@@ -1,6 +1,7 @@
 // Package compatibility opens the stored data of earlier releases with the current executable.
 //
-// Each testdata/NAME.tar.gz is a stopped cluster of 9 nodes and 3 controllers:
+// Each testdata/NAME.tar.gz is a stopped cluster with 3 controllers. It has the stripe width and the nodes per region
+// of getFixtureWidth:
 //
 //	videos.json   the ID, size and tier of each video; generateContent gives its bytes
 //	deployment/   the output of `coralreel init`, without certificates, their keys and tokens
@@ -9,7 +10,7 @@
 // Its only secret is a cluster key that protects nothing. The test issues new certificates, so none expires.
 // Never regenerate a fixture. When a stored format changes, add one that the new code wrote:
 //
-//	go test ./test/compatibility -run TestCreateFixture -fixture NAME
+//	go test ./test/compatibility -run TestCreateFixture -fixture NAME [-executable PATH]
 package compatibility
 
 import (
@@ -31,6 +32,10 @@ const (
 	fixtureBasePort = 29900
 
 	tierDeleted = "deleted"
+
+	// Release 0.6.0 gives start shards to a cold video of 2 MB or more, from this stripe width on.
+	startShardWidth      = 4
+	startShardVideoBytes = 2_100_000
 )
 
 // storedVideo is one element of videos.json.
@@ -69,7 +74,7 @@ func TestStoredClustersStayReadable(t *testing.T) {
 		t.Fatalf("testdata has no fixture: err=%v", err)
 	}
 	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".tar.gz"), func(t *testing.T) {
+		t.Run(getFixtureName(path), func(t *testing.T) {
 			cluster, videos := openFixture(t, path)
 			checkStoredCluster(t, cluster, videos)
 			finalizeUpgrade(t, cluster)
@@ -79,8 +84,20 @@ func TestStoredClustersStayReadable(t *testing.T) {
 	}
 }
 
+func getFixtureName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".tar.gz") }
+
+// getFixtureWidth returns the stripe width of the fixture with this name.
+func getFixtureWidth(name string) int {
+	if name == "format-1" || name == "format-2" {
+		return 3
+	}
+	return startShardWidth
+}
+
 func openFixture(t *testing.T, path string) (cluster *testcluster.Cluster, videos []storedVideo) {
-	cluster = testcluster.New(t, testcluster.Options{Host: fixtureHost, BasePort: fixtureBasePort})
+	cluster = testcluster.New(t, testcluster.Options{
+		Host: fixtureHost, BasePort: fixtureBasePort, StripeWidth: getFixtureWidth(getFixtureName(path)),
+	})
 	testcluster.Require(t, extractArchive(path, cluster.Directory))
 	deployment := filepath.Join(cluster.Directory, "deployment")
 	testcluster.Require(t, os.Rename(filepath.Join(deployment, "authority"), filepath.Join(deployment, "predecessor")))
@@ -133,6 +150,13 @@ func checkStoredVideo(t *testing.T, cluster *testcluster.Cluster, stored storedV
 	for _, node := range cluster.Nodes {
 		testcluster.Require(t, cluster.CheckVideo(node.URL, stored.getVideo()))
 	}
+	// A read needs only a part of the records, and this reads them whole.
+	testcluster.WaitUntil(t, "the holders verify the video", func() error {
+		_, err := cluster.TrySend(testcluster.Request{
+			Method: http.MethodGet, URL: cluster.Nodes[0].URL + "/v1/videos/" + stored.ID + "/verification", Token: cluster.GetToken("admin"),
+		}, http.StatusNoContent)
+		return err
+	})
 }
 
 func expectNoRepair(t *testing.T, cluster *testcluster.Cluster, node *testcluster.Process) {

@@ -11,14 +11,19 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-var fixtureName = flag.String("fixture", "", "`name` of the fixture that TestCreateFixture adds to testdata")
+var (
+	fixtureName       = flag.String("fixture", "", "`name` of the fixture that TestCreateFixture adds to testdata")
+	fixtureExecutable = flag.String("executable", "", "absolute `path` of the executable that writes the fixture, instead of this tree's")
+)
 
 func TestCreateFixture(t *testing.T) {
 	if *fixtureName == "" {
 		t.Skip("it runs only with -fixture NAME")
 	}
-	cluster := testcluster.Deploy(t, testcluster.Options{Host: fixtureHost, BasePort: fixtureBasePort})
-	videos := storeVideos(cluster, 5_000, 600_000)
+	cluster := testcluster.Deploy(t, testcluster.Options{
+		Host: fixtureHost, BasePort: fixtureBasePort, StripeWidth: getFixtureWidth(*fixtureName), Executable: *fixtureExecutable,
+	})
+	videos := storeVideos(cluster, 5_000, 600_000, startShardVideoBytes)
 	// The restart writes the indexes. The kill leaves the later records in the log alone.
 	cluster.Stop(cluster.Nodes...)
 	cluster.Start(cluster.Nodes...)

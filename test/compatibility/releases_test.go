@@ -18,44 +18,34 @@ import (
 // TestDataOfEveryReleaseOpens builds each release from the repository's history, and opens what it has just written.
 // A fixture could not show that heat and pins survive, because both end with time.
 func TestDataOfEveryReleaseOpens(t *testing.T) {
-	for _, release := range []struct {
-		name, commit string
-		// The first release has no TLS, stores no heat and no pin, and exports no deletion.
-		isFirst bool
-	}{
-		{"0.1.0", "5aea684fa4d565fb48251ce281c99bb051c66329", true},
-		{"0.2.0", "84f4a814637d8f0310c73e23f9200ed244578d28", false},
-		{"0.3.0", "332be2e200abcbc390c2c166a8cac284b928ccde", false},
-		{"0.4.0", "c277c344c10bc6453bec8b94e9dd5d8832343337", false},
-		{"0.5.0", "f3841fc27fcc96d38d746f78d22cd2199511819d", false},
-	} {
-		t.Run(release.name, func(t *testing.T) {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
+		t.Run(release, func(t *testing.T) {
 			t.Parallel()
+			isFirst := release == "0.1.0" // It has no TLS, stores no heat and no pin, and exports no deletion.
+			width, sizesBytes := 3, []int{5_000, 600_000}
+			if release == "0.6.0" {
+				width, sizesBytes = startShardWidth, append(sizesBytes, startShardVideoBytes)
+			}
 			cluster := testcluster.Deploy(t, testcluster.Options{
-				Executable: testcluster.BuildCommit(t, release.commit), PredatesTLS: release.isFirst,
+				Executable: testcluster.BuildRelease(t, release), StripeWidth: width, PredatesTLS: isFirst,
 				Settings: []string{`http.drain_period = "0s"`},
 			})
-			videos := storeVideos(cluster, 5_000, 600_000)
+			videos := storeVideos(cluster, sizesBytes...)
 			pinned := videos[slices.IndexFunc(videos, func(stored storedVideo) bool { return stored.Tier == "promoted" })]
 			expectHeatAndPin := func() {}
-			if !release.isFirst {
+			if !isFirst {
 				expectHeatAndPin = heatVideo(t, cluster, pinned)
 			}
 			// The restart writes the indexes and the heat. The kill leaves the later records in the log alone.
-			cluster.Stop(cluster.Nodes...)
-			cluster.Start(cluster.Nodes...)
-			cluster.WaitUntilHealthy()
+			restartProcesses(cluster, cluster.Executable, cluster.Nodes...)
 			videos = append(videos, storeVideos(cluster, 100)...)
 			cluster.Run("export", "export")
 			cluster.WaitUntilHealthy()
 
 			releaseExecutable := cluster.Executable
-			if release.name >= "0.4.0" { // It is also the target of a rollback.
+			if release == testcluster.PreviousRelease { // It is also the target of a rollback.
 				for _, executable := range []string{"", releaseExecutable} {
-					cluster.Stop(cluster.GetProcesses()...)
-					cluster.Executable = executable
-					cluster.Start(cluster.GetProcesses()...)
-					cluster.WaitUntilHealthy()
+					restartProcesses(cluster, executable, cluster.GetProcesses()...)
 					expectHeatAndPin()
 					checkStoredCluster(t, cluster, videos)
 				}
@@ -65,7 +55,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				killAndRestart(cluster)
 				expectHeatAndPin()
 				checkStoredCluster(t, cluster, videos)
-				if !release.isFirst {
+				if !isFirst {
 					checkDemotionThatKeepsPins(t, cluster, pinned)
 				}
 				if output := finalizeUpgrade(t, cluster); !strings.Contains(output, expectedOutput) {
@@ -73,16 +63,24 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				}
 			}
 			cluster.Demote(pinned.getVideo())
-			if !release.isFirst { // Its topology would first need the plaintext key.
+			if !isFirst { // Its topology would first need the plaintext key.
 				checkAddedNode(t, cluster, releaseExecutable)
 			}
 			cluster.Stop(cluster.GetProcesses()...)
-			if release.isFirst {
+			if isFirst {
 				videos = slices.DeleteFunc(videos, func(stored storedVideo) bool { return stored.Tier == tierDeleted })
 			}
 			checkImport(t, cluster.Directory, videos)
 		})
 	}
+}
+
+// restartProcesses stops all of processes, and then starts them with executable.
+func restartProcesses(cluster *testcluster.Cluster, executable string, processes ...*testcluster.Process) {
+	cluster.Stop(processes...)
+	cluster.Executable = executable
+	cluster.Start(processes...)
+	cluster.WaitUntilHealthy()
 }
 
 func killAndRestart(cluster *testcluster.Cluster) {

@@ -14,16 +14,25 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// TestS3ExportOfPreviousReleaseIsRestoredAndUpdated also shows that a gateway of that release still deletes its
-// videos on upgraded nodes. It needs the repository's history.
-func TestS3ExportOfPreviousReleaseIsRestoredAndUpdated(t *testing.T) {
+// TestS3DataOfEarlierReleasesOpens opens the database and the journal of schema 1 (release 0.5.0) and of schema 2 (0.6.0),
+// and updates and restores their exports. It needs the repository's history.
+func TestS3DataOfEarlierReleasesOpens(t *testing.T) {
 	t.Parallel()
 	if output, err := buildS3Executable(); err != nil {
 		t.Fatalf("build coralreel-s3: %v\n%s", err, output)
 	}
+	for _, release := range []string{"0.5.0", "0.6.0"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			checkS3DataOfRelease(t, release)
+		})
+	}
+}
+
+func checkS3DataOfRelease(t *testing.T, release string) {
 	current := cluster{T: t, directory: t.TempDir()}
 	previous := cluster{
-		T: t, directory: current.directory, executable: testcluster.BuildCommit(t, previousReleaseCommit, "./cmd/coralreel-s3"),
+		T: t, directory: current.directory, executable: testcluster.BuildRelease(t, release, "./cmd/coralreel-s3"),
 		upArguments: []string{"--s3", "--region-rtt", "10ms", "--s3-set", "collection_delay=1s"},
 	}.createProcesses(4, 3)
 	gateway := previous.newS3Client(0)
@@ -40,11 +49,18 @@ func TestS3ExportOfPreviousReleaseIsRestoredAndUpdated(t *testing.T) {
 	previousExportDirectory := t.TempDir()
 	current.requireSuccess(os.CopyFS(previousExportDirectory, os.DirFS(exportDirectory)))
 
-	var nodeNames []string
-	for _, node := range current.getState().Nodes {
-		nodeNames = append(nodeNames, node.Name)
+	if release == testcluster.PreviousRelease { // Its gateway also writes to upgraded nodes.
+		var nodeNames []string
+		for _, node := range current.getState().Nodes {
+			nodeNames = append(nodeNames, node.Name)
+		}
+		current.runDev("restart", nodeNames...)
+		current.waitUntil(func() error { return putRevision(t.Context(), gateway, "replaced", 1) })
 	}
-	current.runDev("restart", nodeNames...)
+	previous.runDev("down")
+	current.runDev("up", "--detach")
+	current.requireRevisions(map[string]int{"kept": 1, "replaced": 1})
+	gateway = current.newS3Client(0)
 	current.waitUntil(func() error { return putRevision(t.Context(), gateway, "replaced", 2) })
 	// Without a pause, an export fails if the collection overtakes it.
 	current.waitUntil(func() error {
@@ -59,7 +75,11 @@ func TestS3ExportOfPreviousReleaseIsRestoredAndUpdated(t *testing.T) {
 	})
 	current.runDev("down")
 
-	restored := current.restoreS3Export(previousExportDirectory, "--until", startTime)
+	limitFlag, limit := "--manifest", archive.GetManifestPath(previousExportDirectory)
+	if release == "0.5.0" { // Its manifest has no moment of the S3 names.
+		limitFlag, limit = "--until", startTime
+	}
+	restored := current.restoreS3Export(previousExportDirectory, limitFlag, limit)
 	restored.requireRevisions(map[string]int{"kept": 1, "replaced": 1})
 	restored.runDev("down")
 	restored = current.restoreS3Export(exportDirectory, "--manifest", archive.GetManifestPath(exportDirectory))

@@ -32,13 +32,6 @@ func (s *upgradeScenario) recordDeletion(target video) {
 	s.deleted = append(s.deleted, deletedVideo{target, time.Now().Add(5 * time.Second)})
 }
 
-// selectTieringNodes returns those of nodes that accept `promote` and `demote`. At format version 1, only 0.4.0 does.
-func (s *upgradeScenario) selectTieringNodes(nodes []devcluster.NodeState) []devcluster.NodeState {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.NodeState) bool {
-		return s.isFormatVersion1 && s.executables[node.Name] != s.oldExecutables[0]
-	})
-}
-
 // moveTier sends operations, each "promote" or "demote", through consecutive elements of nodes from nodeIndex on.
 func (s *upgradeScenario) moveTier(target video, nodes []devcluster.NodeState, nodeIndex int, operations ...string) error {
 	for offset, operation := range operations {
@@ -54,7 +47,7 @@ func (s *upgradeScenario) moveTier(target video, nodes []devcluster.NodeState, n
 	return nil
 }
 
-// addVideos uploads, demotes and deletes through all nodes, and pins through all that accept it.
+// addVideos uploads, demotes, pins and deletes through all nodes.
 func (s *upgradeScenario) addVideos() {
 	s.Helper()
 	nodes := s.getNodes()
@@ -62,22 +55,20 @@ func (s *upgradeScenario) addVideos() {
 		return slices.Concat(s.uploadVideos(len(nodes)/2, multiChunkBytes), s.uploadMixed(), s.uploadVideos(1, multiRangeBytes))
 	}
 	hot, cold := append(uploadAllSizes(), s.uploadVideos(len(nodes), multiChunkBytes)...), uploadAllSizes()
-	// Every node accepts this, so the previous release also reads stripes that only the new one has written.
+	// The previous release also reads stripes that only the new one has written.
 	s.forEach(len(cold), func(index int) error {
 		_, err := s.tryCommand("demote", "--keep-pins", cold[index].id, "--admin-endpoint", nodes[index%len(nodes)].AdminURL)
 		return err
 	})
-	if tieringNodes := s.selectTieringNodes(nodes); len(tieringNodes) > 0 {
-		moveAll := func(videos []video, operation string) {
-			s.forEach(len(videos), func(index int) error { return s.moveTier(videos[index], tieringNodes, index, operation) })
-		}
-		pinned, unpinned := s.uploadVideos(4, smallBytes), cold[len(cold)-2:]
-		moveAll(slices.Concat(cold, pinned), "demote")
-		moveAll(slices.Concat(pinned, unpinned), "promote")
-		s.waitForLayout(slices.Concat(pinned, unpinned), "promoted", [3]int{2, 2, 2})
-		moveAll(unpinned, "demote")
-		s.pinned = append(s.pinned, pinned...)
+	moveAll := func(videos []video, operation string) {
+		s.forEach(len(videos), func(index int) error { return s.moveTier(videos[index], nodes, index, operation) })
 	}
+	pinned, unpinned := s.uploadVideos(4, smallBytes), cold[len(cold)-2:]
+	moveAll(slices.Concat(cold, pinned), "demote")
+	moveAll(slices.Concat(pinned, unpinned), "promote")
+	s.waitForLayout(slices.Concat(pinned, unpinned), "promoted", [3]int{2, 2, 2})
+	moveAll(unpinned, "demote")
+	s.pinned = append(s.pinned, pinned...)
 	for index, target := range s.uploadVideos(len(nodes), smallBytes) {
 		s.verifyVideos([]video{target}) // This fills the caches.
 		s.deleteVideos([]video{target}, nodes[index].Name)
@@ -95,12 +86,11 @@ func (s *upgradeScenario) runUnderMixedLoad(excludedProcess string, action func(
 	for _, node := range nodes {
 		gateways = append(gateways, node.Name)
 	}
-	tieringNodes := s.selectTieringNodes(nodes)
 	ctx, stop := context.WithCancel(s.Context())
 	var writes errgroup.Group
 	writes.Go(func() (err error) {
 		for isActive := true; isActive && err == nil; isActive = wait.Sleep(ctx, 500*time.Millisecond) {
-			err = s.runLifecycle(nodes, tieringNodes)
+			err = s.runLifecycle(nodes)
 		}
 		return err
 	})
@@ -114,11 +104,11 @@ func (s *upgradeScenario) runUnderMixedLoad(excludedProcess string, action func(
 }
 
 // runLifecycle uploads, demotes, pins, reads and deletes one video. It then reads the latest video whose deletion is due.
-func (s *upgradeScenario) runLifecycle(nodes, tieringNodes []devcluster.NodeState) error {
+func (s *upgradeScenario) runLifecycle(nodes []devcluster.NodeState) error {
 	index := len(s.deleted)
 	target, err := s.tryUpload(nodes[index%len(nodes)], generateContent(smallBytes))
-	if err == nil && len(tieringNodes) > 0 {
-		err = s.moveTier(target, tieringNodes, index, []string{"demote", "promote", "demote"}[:index%4]...)
+	if err == nil {
+		err = s.moveTier(target, nodes, index, []string{"demote", "promote", "demote"}[:index%4]...)
 	}
 	if err != nil {
 		return err

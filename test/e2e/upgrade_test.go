@@ -18,15 +18,10 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-const (
-	previousReleaseCommit = "f3841fc27fcc96d38d746f78d22cd2199511819d" // Release 0.5.0.
-	formatVersion1Commit  = "c277c344c10bc6453bec8b94e9dd5d8832343337" // Release 0.4.0.
-)
-
 // TestRollingUpgradeAndRollback replaces the processes of the previous release one at a time, puts them back, replaces
 // them again, and finalizes the upgrade. No request may fail meanwhile. It needs the repository's history.
 func TestRollingUpgradeAndRollback(t *testing.T) {
-	previousExecutable, oldestExecutable := testcluster.BuildCommit(t, previousReleaseCommit), testcluster.BuildCommit(t, formatVersion1Commit)
+	previousExecutable := testcluster.BuildRelease(t, testcluster.PreviousRelease)
 	for name, setting := range map[string]string{
 		// Caches would hide a record that no longer decodes.
 		"no caches": "cache.memory_bytes=0",
@@ -37,38 +32,23 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 			t.Parallel()
 			startUpgradeScenario(t, setting, previousExecutable).runSteps()
 		})
-		// This cluster keeps format version 1 through both upgrades and their rollbacks.
-		t.Run(name+" from 0.4.0", func(t *testing.T) {
-			t.Parallel()
-			scenario := startUpgradeScenario(t, setting, oldestExecutable, previousExecutable)
-			scenario.isFormatVersion1 = true
-			scenario.runSteps()
-		})
 	}
 }
 
 // upgradeScenario is a cluster whose processes run either of two consecutive releases, and the videos that they have written.
 type upgradeScenario struct {
 	cluster
-	previous         cluster           // The same cluster, with the executable of the previous release.
-	oldExecutables   []string          // They are in the order of their releases.
-	executables      map[string]string // The executable that each process runs, by its name.
-	isFormatVersion1 bool
+	previous cluster // The same cluster, with the executable of the previous release.
 
 	live    []video
 	deleted []deletedVideo
 	pinned  []video // They are not in live, because reads alone would keep their replicas.
 }
 
-// startUpgradeScenario creates a cluster with the first of oldExecutables.
-func startUpgradeScenario(t *testing.T, setting string, oldExecutables ...string) *upgradeScenario {
-	oldest := cluster{T: t, directory: t.TempDir(), executable: oldExecutables[0]}
-	oldest.createProcesses(4, 4, setting)
-	scenario := &upgradeScenario{cluster: oldest, oldExecutables: oldExecutables, executables: map[string]string{}}
-	for _, process := range slices.Concat(firstHalf, secondHalf) {
-		scenario.executables[process] = oldest.executable
-	}
-	return scenario
+// startUpgradeScenario creates a cluster with previousExecutable.
+func startUpgradeScenario(t *testing.T, setting, previousExecutable string) *upgradeScenario {
+	previous := cluster{T: t, directory: t.TempDir(), executable: previousExecutable}.createProcesses(4, 4, setting)
+	return &upgradeScenario{cluster: cluster{T: t, directory: previous.directory}, previous: previous}
 }
 
 // Each half has a controller, and two nodes of every region.
@@ -77,21 +57,15 @@ var (
 	secondHalf = []string{"central-controller-0", "west-controller-0", "east-1", "central-0", "west-3", "east-3", "central-2", "west-1"}
 )
 
-// runSteps upgrades through each of oldExecutables to this release, and finalizes only at the end.
+// runSteps upgrades to this release, and finalizes only at the end.
 func (s *upgradeScenario) runSteps() {
-	for _, nextExecutable := range slices.Concat(s.oldExecutables[1:], []string{executable}) {
-		s.Logf("the upgrade to executable=%s", nextExecutable)
-		s.previous, s.executable = s.cluster, nextExecutable
-		s.upgradeWithRollback()
-	}
+	s.upgradeWithRollback()
 	s.finalizeUnderLoad()
 	s.checkSettingChange()
 	s.addVideos()
-	for _, s.previous.executable = range s.oldExecutables {
-		s.expectPreviousReleaseToBeRefused()
-		s.waitForControllers()
-		s.waitForRepair()
-	}
+	s.expectPreviousReleaseToBeRefused()
+	s.waitForControllers()
+	s.waitForRepair()
 	s.verifyThroughEveryNode()
 	s.demoteVideos(s.pinned)
 	s.waitForLayout(s.pinned, "cold", [3]int{})
@@ -151,7 +125,6 @@ func (s *upgradeScenario) restartProcess(isUpgraded bool, process string) {
 		release = s.cluster
 	}
 	release.runDev("restart", process)
-	s.executables[process] = release.executable
 }
 
 // restartUnderLoad restarts each of processes once that is safe.
@@ -195,15 +168,9 @@ func (s *upgradeScenario) expectRefusedFinalization(oldProcesses []string) {
 	s.expect(!strings.Contains(output, "drift"), "the previous release counts as drift:\n%s", output)
 }
 
-// checkSettingChange expects a refusal at format version 1, because release 0.4.0 could not decode a map with settings.
-// At later versions, the nodes differ until each has the new map.
+// checkSettingChange waits for the drift to end, because the nodes differ until each has the new map.
 func (s *upgradeScenario) checkSettingChange() {
 	s.Helper()
-	if s.isFormatVersion1 {
-		_, err := s.tryCommand("cluster", "set", "log.level=debug", "--yes", "--admin-endpoint", s.getNode("east-0").AdminURL)
-		s.expect(err != nil && strings.Contains(err.Error(), "finalize the upgrade"), "cluster set: err=%v", err)
-		return
-	}
 	s.runCommand("cluster", "set", "scrub.interval=240h", "--yes")
 	s.runCommand("cluster", "unset", "scrub.interval", "--yes")
 	s.waitUntil(func() error {
@@ -227,7 +194,6 @@ func (s *upgradeScenario) finalizeUnderLoad() {
 			s.expect(strings.Contains(output, expected), "output=%q, expected %q", output, expected)
 		}
 	})
-	s.isFormatVersion1 = false
 	s.waitForFindings()
 }
 

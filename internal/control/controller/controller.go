@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/control/settings"
@@ -122,6 +123,9 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	}
 	defer c.directory.close()
 	defer c.store.WaitForWrites(etcdTimeout)
+	if err := membership.CheckRaisedMap(ctx, c.store.GetMap(), c.credentials, configuration.Network.SourceAddress); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", configuration.Network.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen: network.listen_address=%q: %w", configuration.Network.ListenAddress, err)

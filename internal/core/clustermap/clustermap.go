@@ -170,6 +170,9 @@ type Map struct {
 	// Settings are in ascending order of key, then of node.
 	Settings []Setting
 
+	// obsoleteVersion is the encoded version of a map that decoding has raised, or 0. A clone lacks it.
+	obsoleteVersion FormatVersion
+
 	// Lookup tables, derived on first use.
 	nodeTableOnce   sync.Once
 	nodeTable       *nodeTable

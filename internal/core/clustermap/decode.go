@@ -47,7 +47,9 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 		expectedChecksum, actualChecksum = uint32(d.readUint(math.MaxUint32)), base.computeContentChecksum()
 	}
 	m := d.readHeader()
-	m.FormatVersion = max(version, MinFormatVersion)
+	if m.FormatVersion = version; version < MinFormatVersion {
+		m.FormatVersion, m.obsoleteVersion = MinFormatVersion, version
+	}
 	if d.err != nil {
 		return nil, d.err
 	}

@@ -63,7 +63,11 @@ func (m *Map) computeContentChecksum() uint32 {
 }
 
 func encodeMap(magic string, base, target *Map) []byte {
-	e := &encoder{data: append([]byte(magic), byte(target.FormatVersion))}
+	version := target.FormatVersion
+	if target.WasRaised() {
+		version = target.obsoleteVersion
+	}
+	e := &encoder{data: append([]byte(magic), byte(version))}
 	e.writeUint(uint64(base.Epoch))
 	if magic == magicDelta {
 		e.writeUint(uint64(base.computeContentChecksum()))

@@ -79,7 +79,14 @@ func TestMapOfFormatVersion1IsRaisedOnDecoding(t *testing.T) {
 	decoded, err := clustermap.Decode(m.Encode())
 	m.FormatVersion = clustermap.MinFormatVersion
 	if err != nil || !areMapsEqual(decoded, m) {
-		t.Errorf("decoded=%+v err=%v, expected the same map with formatVersion=%d", decoded, err, m.FormatVersion)
+		t.Fatalf("decoded=%+v err=%v, expected the same map with formatVersion=%d", decoded, err, m.FormatVersion)
+	}
+	if actual := hex.EncodeToString(decoded.Encode()); actual != expected || !decoded.WasRaised() {
+		t.Errorf("encoded=%s wasRaised=%t, expected the stored bytes", actual, decoded.WasRaised())
+	}
+	next, err := decoded.ApplyDelta(clustermap.EncodeDelta(decoded, decoded.RaiseFormatVersion(clustermap.MinFormatVersion)))
+	if err != nil || next.WasRaised() || next.FormatVersion != clustermap.MinFormatVersion {
+		t.Errorf("next=%+v err=%v, expected it to record the raise", next, err)
 	}
 }
 

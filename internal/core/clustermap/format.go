@@ -10,7 +10,7 @@ import (
 // the possibility of a rollback. It never decreases from one epoch to a later one.
 //
 // Guard only the code that writes a new format or starts a new protocol, with Map.AllowsFormat. Readers and handlers
-// must accept both forms at every version, because a process can hold an older map than its peers and its own
+// must accept both forms from MinFormatVersion on, because a process can hold an older map than its peers and its own
 // disks have seen: it may lag, or have restarted from its bootstrap map.
 type FormatVersion uint8
 
@@ -36,6 +36,10 @@ var ErrUnsupportedFormat = errors.New("the cluster was upgraded beyond this rele
 
 // AllowsFormat reports whether the formats and protocols of version may be used, because every member supports them.
 func (m *Map) AllowsFormat(version FormatVersion) bool { return m.FormatVersion >= version }
+
+// WasRaised reports whether decoding has raised the map to MinFormatVersion. It still encodes to its stored bytes, so
+// one epoch has one encoding in every release, and only a map of a later epoch records the raise.
+func (m *Map) WasRaised() bool { return m.obsoleteVersion != 0 && m.FormatVersion == MinFormatVersion }
 
 // RequireFormat is AllowsFormat for an operator's request, with an error that names the remedy.
 func (m *Map) RequireFormat(version FormatVersion) error {

@@ -25,6 +25,14 @@ func ListProtocolNames(minVersion clustermap.FormatVersion) (names []string) {
 	return names
 }
 
+// ListObsoleteProtocolNames returns the names that only a process below clustermap.MinFormatVersion accepts. No transport offers them.
+func ListObsoleteProtocolNames() (names []string) {
+	for version := range clustermap.MinFormatVersion {
+		names = append(names, getProtocolName(version))
+	}
+	return names
+}
+
 // parseProtocolName returns the version of the negotiated name. offeredNames is a result of ListProtocolNames.
 func parseProtocolName(name string, offeredNames []string) (clustermap.FormatVersion, error) {
 	index := slices.Index(offeredNames, name)

@@ -1,6 +1,6 @@
 // Package testcluster deploys a cluster for a test as docs/deployment.md does: `coralreel init` on a
 // topology file, a format step, and one `coralreel node` or `coralreel controller` process each.
-// The cluster has stripe.width=3, and no delay between its regions. It needs Linux.
+// The cluster has no delay between its regions. It needs Linux.
 package testcluster
 
 import (
@@ -23,16 +23,18 @@ import (
 )
 
 const (
-	portsPerProcess = 3
-	nodesPerRegion  = 3
-	waitTimeout     = 90 * time.Second
-	pollInterval    = 50 * time.Millisecond
+	portsPerProcess    = 3
+	defaultStripeWidth = 3
+	waitTimeout        = 90 * time.Second
+	pollInterval       = 50 * time.Millisecond
 )
 
 // Options describe a cluster. The zero value is valid.
 type Options struct {
 	// Settings are TOML lines for the [settings] table.
 	Settings []string
+	// StripeWidth is also the number of nodes per region. The default is 3.
+	StripeWidth int
 	// HasTLS keeps the default of init, TLS under the cluster's CA. Otherwise the topology says plaintext = true.
 	HasTLS bool
 	// SuppliesCertificate, with HasTLS, gives the public listeners a certificate of the PrivateCA.
@@ -97,17 +99,17 @@ func buildExecutable(t *testing.T) {
 	}
 }
 
-// New describes a cluster of 9 nodes and 3 controllers, and neither provisions nor starts it.
+// New describes a cluster with 3 controllers, and neither provisions nor starts it.
 func New(t *testing.T, options Options) *Cluster {
 	buildExecutable(t)
-	options.Host = cmp.Or(options.Host, loopbackHost)
+	options.Host, options.StripeWidth = cmp.Or(options.Host, loopbackHost), cmp.Or(options.StripeWidth, defaultStripeWidth)
 	cluster := &Cluster{Directory: t.TempDir(), t: t, options: options, nextPort: reservePorts(t, options.Host, options.BasePort, portsPerBlock)}
 	cluster.Executable = options.Executable
 	cluster.PrivateCA = newPrivateCA(t, t.TempDir())
 	cluster.Client = cluster.NewClient()
 	for _, region := range getRegions() {
 		cluster.AppendController(region+"-controller", region)
-		for index := range nodesPerRegion {
+		for index := range options.StripeWidth {
 			cluster.AppendNode(fmt.Sprintf("%s-%d", region, index), region)
 		}
 	}
@@ -156,7 +158,7 @@ func (cluster *Cluster) GetProcesses() []*Process {
 
 // WriteTopology writes topology.toml. Its data directories are relative, so Directory can be moved.
 func (cluster *Cluster) WriteTopology() {
-	lines := append([]string{"[settings]", "stripe.width = 3"}, cluster.options.Settings...)
+	lines := append([]string{"[settings]", fmt.Sprint("stripe.width = ", cluster.options.StripeWidth)}, cluster.options.Settings...)
 	if !cluster.options.HasTLS && !cluster.options.PredatesTLS {
 		lines = slices.Insert(lines, 0, "plaintext = true")
 	}
