@@ -36,7 +36,6 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "408": {description: The body made no progress for 30 s, content: &problem {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
-        "409": {description: The content type needs a finalized upgrade, content: *problem}
         "413": {description: The body exceeds upload.max_bytes or the limit of its URL, content: *problem}
         "415": {description: The body is a multipart form or is encoded, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -291,7 +290,7 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
-        "409": {description: "The upgrade is not finalized, or the node has no read-url.keys", content: *problem}
+        "409": {description: "The node has no read-url.keys", content: *problem}
 
   /v1/private/{token}:
     parameters: [{name: token, in: path, required: true, description: From POST /v1/read-urls, schema: {type: string}}]
@@ -771,7 +770,7 @@ components:
     Deleted: {description: The video was deleted, headers: {Cache-Control: *noStore}, content: *problem}
     Unavailable:
       description: >-
-        Holders or controllers are out of reach, the node sheds load or drains, or a promotion or demotion needs a finalized upgrade.
+        Holders or controllers are out of reach, or the node sheds load or drains.
         A read with Empty-Refusal may get no body
       headers:
         Cache-Control: *noStore
@@ -868,7 +867,7 @@ components:
         rejections: &rejections {type: object, additionalProperties: {type: string}, description: "By key, why the process cannot use the cluster's value"}
     SettingsSummary:
       type: object
-      description: The effective values that the status compares, by key. Absent in a sum, and for release 0.4.0
+      description: The effective values that the status compares, by key. Absent in a sum
       properties:
         shared: {type: object, additionalProperties: {type: string}, description: They should be equal on all processes}
         sized: {type: object, additionalProperties: {type: string}, description: They should be equal on nodes with equal hardware}
@@ -1006,7 +1005,7 @@ components:
                   reachable: {type: boolean}
                   cell: *count
                   version: {type: string}
-                  newest_format_version: &newestFormatVersion {type: integer, description: "The highest that the process supports. Absent if it is silent, or runs release 0.4.0"}
+                  newest_format_version: &newestFormatVersion {type: integer, description: "The highest that the process supports. Absent if it is silent"}
                   unconfirmed_copy: {type: boolean, description: "Its directories are copies, and it has not caught up since"}
                   safe_to_stop: {type: boolean, description: "Without this machine no video is at risk and writes continue, and the node can restart"}
                   unsafe_to_stop_reason: {type: string, description: "Why writes would fail without the node, or why it could not serve after a restart"}

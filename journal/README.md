@@ -28,6 +28,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)
 - [Writes that need a slow holder](slow-holders-of-writes.md)
 - [One format version, raised by the operator](format-version.md)
+- [A minimum format version](minimum-format-version.md)
 - [What a tombstone costs](tombstone-size.md)
 - [Verification by one holder, on the device](verification-on-the-device.md)
 - [An export restores the S3 names of one moment](s3-names-in-exports.md)

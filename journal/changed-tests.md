@@ -45,3 +45,29 @@ With the first two restored, the whole simulation passed, so neither change had 
 
 All four are fixed. Reading found no defect in partial sums, the expiry of tombstones, confirmed copies, buffer ownership, the wire encoder, redrawn
 uploads or the stored formats. To expire one tombstone, a holder lists its whole bucket. That cost was not measured on a full node.
+
+## With the minimum format version
+
+The author of [that change](minimum-format-version.md) wrote this section. Each deleted test had a subject that is deleted too.
+
+| Deleted subject | Deleted tests |
+| --- | --- |
+| Refusals and plans below version 3 | `TestNewFormatsNeedAFinalizedUpgrade`, `TestGrowthBeforeFinalizationNeedsNoNewFormat`, `TestPromoteAndDemoteWaitForFinalization`, `TestCatchUpSendsNoSketchBeforeUpgradeIsFinalized`, `TestPromotionCountsNoThirdCandidateDuringAnUpgrade`, `TestHandoffCountsNoThirdCandidateDuringAnUpgrade`; one case each of `TestWidthRefusals` and `TestInvalidSettingsAreRejected`, and two of `TestFenceFollowsThePeersAnswers` |
+| Known failures below version 3 | `TestNodesThatGetGroupsBeforeFinalizationAreRegistered`, `TestUnstartedNodeBlocksNoDeleteBeforeFinalization`, `TestUnstartedNodeBlocksNoReadBeforeFinalization`, `TestDeleteSucceedsWithoutFreeBytesBeforeFinalization` |
+| Unverified summaries of 0.3.0 and 0.4.0 | `TestUnverifiedAnswerDoesNotCountTowardListing`, `TestVideoQuorumExcludesReplacedLegacyNodes`, `TestVideoQuorumExcludesUnverifiedRebuildOfFailedVolume`; the unverified cases of `TestVerdictsAreNeverSaferThanUnreachableRecords` and `TestVideoQuorumKeepsProvableVerdicts` |
+| Removals that 0.3.0 forwards | `TestUncheckedRemovalIsRefused`, `TestRemovalOfNodeWithoutSlotsNeedsNoCheck` |
+| The pin protocol of 0.4.0 | `TestReleaseReportsPinThatVotesOmit`, `TestRegionalDemotionIsStoredBeforeItsAnswer` |
+| The search of every node for an upload | `TestRepeatedUploadCheckAsksOneNode`, `TestUploadSearchesHaveALimitedRate` |
+| Fallbacks for responses and methods that 0.4.0 lacks | `TestUnmarkedResponseIsStaleAfterAnyGap`; the old release's half of `TestLookupCountsOnlySyncedCandidates`, with its failed seed, and of the three tests in `device_verification_test.go` |
+| The warning about policies of 0.5.0 | `TestConditionWithAChangedResultIsLogged` |
+
+| Changed test | Change |
+| --- | --- |
+| `TestRollingUpgradeAndRollback` | It upgrades from 0.6.0, and no longer from 0.4.0 and 0.5.0 |
+| `TestDataOfEveryReleaseOpens`, `TestStoredClustersStayReadable` | They add 0.6.0, the only target of a rollback, and verify every video on the devices |
+| `TestS3DataOfEarlierReleasesOpens` | It replaces `TestS3ExportOfPreviousReleaseIsRestoredAndUpdated`, covers 0.5.0 and 0.6.0, and also opens their databases. Only the gateway of 0.6.0 runs beside new nodes |
+| `TestMapOfFormatVersion1IsRaisedOnDecoding` | It replaces `TestFormatVersion1IsStable`, with the same bytes |
+| `TestStoredRegionalPinReachesEveryCandidate`, `TestValuesOfStateFileReplaceOlderValueFiles` | They keep the migrations of `TestRegionalPinIsStoredForRollbackUntilFinalization` and `TestValuesSurviveUpgradesAndRollbacks`, without the rollbacks |
+| `TestPromotionReplacesStoppedPrimary`, `TestStatusCoversReplacedNodesWithEmptyQueues` | They lost the old version and the unverified summaries, in their names too |
+| The tests of a finalization in `rpc`, `controller`, `mapstore` and the simulation | They raise version 3 to 4 |
+| The growth in two steps, in `placement` and the simulation | They build the unmarked nodes of a stored map without a plan at version 2 |

@@ -93,7 +93,7 @@ func newDeleteBatch(count, concurrency int, deleteVideo func(ctx context.Context
 	}}
 }
 
-// refuseS3Videos precedes the first deletion. Nodes refuse these videos too, but not before release 0.6.0.
+// refuseS3Videos precedes the first deletion. Nodes refuse these videos too, but only one at a time.
 func refuseS3Videos(ids []string) error {
 	for _, text := range ids {
 		if id, err := videoid.Parse(text); err == nil && id.GetMediaType().IsS3() {

@@ -45,9 +45,7 @@ type conditionKey struct {
 	needsConnection bool
 	// variesByListing keys are not determined by a request with IsBucketListing.
 	variesByListing bool
-	// canBeEmpty keys have the value "" for an empty header or parameter.
-	canBeEmpty bool
-	getValue   func(*Request) *string
+	getValue        func(*Request) *string
 }
 
 func (k *conditionKey) isDefinedFor(action auth.Action) bool {
@@ -78,25 +76,25 @@ var conditionKeys = []*conditionKey{
 		needsConnection: true,
 		getValue:        func(r *Request) *string { return new(strconv.FormatBool(r.Connection.IsEncrypted)) },
 	},
-	{name: "aws:Referer", operandTypes: stringOperand, canBeEmpty: true, getValue: func(r *Request) *string { return r.Referer }},
-	{name: "aws:UserAgent", operandTypes: stringOperand, canBeEmpty: true, getValue: func(r *Request) *string { return r.UserAgent }},
+	{name: "aws:Referer", operandTypes: stringOperand, getValue: func(r *Request) *string { return r.Referer }},
+	{name: "aws:UserAgent", operandTypes: stringOperand, getValue: func(r *Request) *string { return r.UserAgent }},
 	{name: "s3:authType", operandTypes: stringOperand, variesByListing: true, getValue: getAuthType},
 	{name: "s3:signatureAge", operandTypes: numericOperand, variesByListing: true, getValue: getSignatureAge},
 	{
-		name: "s3:prefix", operandTypes: stringOperand, actions: listingActions, variesByListing: true, canBeEmpty: true,
+		name: "s3:prefix", operandTypes: stringOperand, actions: listingActions, variesByListing: true,
 		getValue: func(r *Request) *string { return r.Prefix },
 	},
 	{
-		name: "s3:delimiter", operandTypes: stringOperand, actions: listingActions, variesByListing: true, canBeEmpty: true,
+		name: "s3:delimiter", operandTypes: stringOperand, actions: listingActions, variesByListing: true,
 		getValue: func(r *Request) *string { return r.Delimiter },
 	},
 	{
 		name: "s3:max-keys", operandTypes: numericOperand | stringOperand, stringOperands: integerPattern,
-		actions: listingActions, variesByListing: true, canBeEmpty: true, getValue: getMaxKeys,
+		actions: listingActions, variesByListing: true, getValue: getMaxKeys,
 	},
 	{
 		name: "s3:x-amz-acl", operandTypes: stringOperand, actions: parseActionNames("PutObject PutObjectAcl PutBucketAcl"),
-		canBeEmpty: true, getValue: func(r *Request) *string { return r.ACL },
+		getValue: func(r *Request) *string { return r.ACL },
 	},
 	{
 		// A request for any other version fails after its authorization.

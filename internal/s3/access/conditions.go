@@ -30,27 +30,15 @@ func (c condition) holdsFor(request *Request, isDeny bool) bool {
 	if value == nil {
 		return c.holdsForAbsence(isDeny)
 	}
-	return c.holdsForValue(*value, isDeny)
-}
-
-func (c condition) holdsForAbsence(isDeny bool) bool {
-	return c.holdsIfAbsent || c.isAmbiguousIfAbsent && isDeny
-}
-
-func (c condition) holdsForValue(value string, isDeny bool) bool {
-	holds, err := c.evaluateValue(value)
+	holds, err := c.evaluateValue(*value)
 	if err != nil {
 		return isDeny
 	}
 	return holds
 }
 
-// hasChangedResult reports whether the condition admits an empty value that release 0.5.0 refused as an absent key,
-// or is part of an Allow that no longer admits an absent key.
-func (c condition) hasChangedResult(isDeny bool) bool {
-	admitsAbsence := c.holdsForAbsence(isDeny) != isDeny
-	admitsEmptyValue := c.key.canBeEmpty && c.holdsForValue("", isDeny) != isDeny
-	return !admitsAbsence && (admitsEmptyValue || c.isAmbiguousIfAbsent && !isDeny)
+func (c condition) holdsForAbsence(isDeny bool) bool {
+	return c.holdsIfAbsent || c.isAmbiguousIfAbsent && isDeny
 }
 
 // parseConditions returns no condition with an error.

@@ -260,19 +260,6 @@ func (p *Policy) IsPublic() bool {
 	})
 }
 
-// ListChangedConditionKeys returns the key of each condition that admits more than in release 0.5.0,
-// or that restricts an Allow further for an absent key.
-func (p *Policy) ListChangedConditionKeys() (keyNames []string) {
-	for _, element := range p.statements {
-		for _, clause := range element.conditions {
-			if clause.hasChangedResult(element.isDeny) && !slices.Contains(keyNames, clause.key.name) {
-				keyNames = append(keyNames, clause.key.name)
-			}
-		}
-	}
-	return keyNames
-}
-
 // CheckIndependentOfConnection returns an error if a condition needs Request.Connection.
 func (p *Policy) CheckIndependentOfConnection() error {
 	for _, element := range p.statements {

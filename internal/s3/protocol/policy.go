@@ -95,10 +95,6 @@ func (b *objectBackend) loadPolicy(bucket *index.Bucket) *access.Policy {
 		b.Logger.Error("the bucket's policy cannot be evaluated as written, so an affected Deny applies and an affected Allow does not",
 			"bucket", bucket.Name, "error", invalid.BaseError().Description)
 	}
-	if keyNames := policy.ListChangedConditionKeys(); len(keyNames) > 0 {
-		b.Logger.Warn("the bucket's policy treats an empty or absent condition key differently from release 0.5.0",
-			"bucket", bucket.Name, "conditionKeys", keyNames)
-	}
 	b.policyCache.policies.Add(bucket, policy)
 	return policy
 }

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -20,33 +19,6 @@ func TestNegatedForAnyValueAdmitsNoAbsentKey(t *testing.T) {
 		f.expectEqual("absent, listed and other Referer with "+statements, []bool{
 			f.isReadAllowed("private/clip"), f.isReadAllowed("private/clip", "Referer: b"), f.isReadAllowed("private/clip", "Referer: c"),
 		}, expected)
-	}
-}
-
-func TestConditionWithAChangedResultIsLogged(t *testing.T) {
-	editOptions, readLog := captureLog(t)
-	f := startFixture(t, editOptions)
-	for _, test := range []struct{ effect, condition, expectedKey string }{
-		{"Deny", `"Null": {"s3:prefix": "true"}`, "s3:prefix"},
-		{"Deny", `"Null": {"s3:max-keys": "true"}`, "s3:max-keys"},
-		{"Deny", `"StringNotLike": {"aws:UserAgent": "*"}`, "aws:UserAgent"},
-		{"Allow", `"Null": {"s3:delimiter": "false"}`, "s3:delimiter"},
-		{"Allow", `"StringLike": {"aws:Referer": "*"}`, "aws:Referer"},
-		{"Allow", `"ForAnyValue:StringNotEquals": {"s3:authType": "POST"}`, "s3:authType"},
-		{"Deny", `"ForAnyValue:StringNotLike": {"aws:Referer": "a*"}`, ""},
-		{"Deny", `"StringEqualsIfExists": {"s3:prefix": ""}`, ""},
-		{"Deny", `"Null": {"s3:authType": "true"}`, ""},
-		{"Allow", `"StringLike": {"s3:prefix": "a/*"}`, ""},
-		{"Allow", `"NumericLessThan": {"s3:max-keys": 10}`, ""},
-	} {
-		f.storePolicy(fmt.Sprintf(`{"Statement": [{"Effect": %q, "Principal": "*", "Action": "s3:ListBucket",
-			"Resource": "arn:aws:s3:::videos", "Condition": {%s}}]}`, test.effect, test.condition))
-		previousLog := readLog()
-		f.requireSuccess(f.server.CheckPolicies(t.Context()))
-		_, warning, _ := strings.Cut(strings.TrimPrefix(readLog(), previousLog), "level=WARN")
-		if (warning == "") != (test.expectedKey == "") || warning != "" && !strings.Contains(warning, "bucket=videos conditionKeys=["+test.expectedKey) {
-			t.Errorf("test=%v warning=%q", test, warning)
-		}
 	}
 }
 

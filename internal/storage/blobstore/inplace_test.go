@@ -280,12 +280,6 @@ func TestTombstonesInPlaceNeedTheirFormatVersion(t *testing.T) {
 	})
 }
 
-func TestDeleteSucceedsWithoutFreeBytesBeforeFinalization(t *testing.T) {
-	t.Parallel()
-	store := newUnallocatableStore(t, true, func(options *blobstore.Options) { options.FormatVersion = clustermap.FormatVersion2 })
-	knownbug.ExpectFailure(t, store.deleteVideo(0))
-}
-
 // With a region down, the delete of a hot video needs the candidates that have no replica.
 func TestDeleteSucceedsWithoutFreeBytesOrARecord(t *testing.T) {
 	t.Parallel()
