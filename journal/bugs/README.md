@@ -165,6 +165,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A delayed `promote` overrode a later request](tiering/delayed-promotion-overrode-later-request.md)
 - [`demote` kept failing while one holder had no space for a commit marker](tiering/demote-fails-beside-full-node.md)
 - [`demote` ignored the previous holder of a moving slot](tiering/demote-ignored-previous-holders.md)
+- [`demote` answered `200` while a holder with a newer map kept its replica](tiering/demote-ignored-refusing-holder.md)
 - [`demote` left a replica on a holder that had recovered](tiering/demote-skipped-recovered-holder.md)
 - [An interrupted `demote` ended the pins of a later `promote`](tiering/demotion-ended-later-pin.md)
 - [A pause of 0.3 s made a demotion send a fragment across regions](tiering/demotion-omitted-paused-holder.md)

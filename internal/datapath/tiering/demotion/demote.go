@@ -52,6 +52,8 @@ type demotion struct {
 	votes       []slotVote         // Those of markers.
 
 	previousReplicas clustermap.SlotSet // Moving slots whose previous holder had a replica. Only a forced demotion finds them.
+	absentPrevious   clustermap.SlotSet // Those of previousReplicas whose holder timed out in a step, or has a stalled or full disk.
+	released         clustermap.SlotSet // Candidates that acknowledged the release.
 }
 
 // coordinator runs one batch under one view.
@@ -106,9 +108,13 @@ func (coordinator *coordinator) recordStatus(video *demotion, slot int, status w
 	if status == wire.StatusStalled {
 		video.stalled = video.stalled.With(slot)
 	}
-	if status == wire.StatusDiskStalled || status == wire.StatusDiskFull {
+	if isUnwritable(status) {
 		video.unwritable = video.unwritable.With(slot)
 	}
+}
+
+func isUnwritable(status wire.Status) bool {
+	return status == wire.StatusDiskStalled || status == wire.StatusDiskFull
 }
 
 // failVideo ends a demotion whose step on slots has fallen short, and names the holders that caused it.

@@ -19,6 +19,8 @@ import (
 
 const (
 	maxForcedAttempts = 3
+	// maxOutdatedAttempts applies instead while the slot list changes during each attempt.
+	maxOutdatedAttempts = 2 * maxForcedAttempts
 	// stalledDuration is the stall from which a holder counts as absent, like one that is down: a video is
 	// cold without it, and it releases its own replica once it recovers.
 	stalledDuration = 2 * peer.LagTimeout
@@ -258,21 +260,21 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	if attemptCount > 0 {
 		waitForBusyCandidates(demoter.ctx, view, videos)
 	}
-	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
-		return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
-	}
-	ids := listIDs(videos)
-	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, ids,
-		peer.SelectByGroup(ids, view.GetCandidateSlots), isSufficient, false, replicate.GetBulkOptions())
+	inspections := inspectReplicas(demoter.ctx, view, videos)
 	for index, video := range videos {
-		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
+		locations, attemptLimit := inspections[index].RecordLocations, maxForcedAttempts
+		if inspections[index].isOutdated {
+			attemptLimit = maxOutdatedAttempts
+		}
+		isLastAttempt := attemptCount >= attemptLimit || demoter.ctx.Err() != nil
 		// The inspection skips a stalled candidate, which may have a replica and is usually only busy.
 		isCandidateBusy := attemptCount > 0 && !isLastAttempt && (hasBusyCandidate(view, locations) || video.hasSkippedBusyCandidate(view))
 		if locations.Replicas &^= video.unwritable; isLastAttempt {
 			locations.Replicas &^= video.stalled
 		}
 		// Without a verified stripe, as with a region down, unreachable holders may have replicas.
-		isCold := video.hasReleased && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy
+		isCold := video.hasReleased && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy &&
+			!inspections[index].mayOmitReplica
 		switch {
 		case locations.IsDeleted:
 			video.err = videoid.ErrDeleted

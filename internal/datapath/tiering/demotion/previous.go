@@ -70,7 +70,7 @@ func (coordinator *coordinator) addPreviousFragments(ctx context.Context, ids []
 // commitOnPreviousHolders gives the commit marker to the previous holders that have a replica, and collects their leases.
 func (coordinator *coordinator) commitOnPreviousHolders(ctx context.Context, videos []*demotion) {
 	view, ids := coordinator.view, listIDs(videos)
-	requests := map[clustermap.NodeIndex]*wire.IDList{}
+	requests, targetsByNode := map[clustermap.NodeIndex]*wire.IDList{}, map[clustermap.NodeIndex][]peer.Target{}
 	for target, holding := range inspectPreviousHolders(ctx, view, ids, peer.SelectByGroup(ids, view.GetCandidateSlots), false, getPreviousHolderOptions()) {
 		if !holding.HasReplica {
 			continue
@@ -81,18 +81,30 @@ func (coordinator *coordinator) commitOnPreviousHolders(ctx context.Context, vid
 			requests[node] = &wire.IDList{}
 		}
 		requests[node].IDs = append(requests[node].IDs, video.id)
+		targetsByNode[node] = append(targetsByNode[node], target)
 		video.previousReplicas = video.previousReplicas.With(target.Slot)
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.Commit, requests, getPreviousHolderOptions()) {
+		var votes []wire.Vote
 		if reply.Err == nil {
-			coordinator.leases[reply.Node] = reply.Response.Lease
+			coordinator.leases[reply.Node], votes = reply.Response.Lease, reply.Response.Votes
+		}
+		recordAbsentPrevious(videos, targetsByNode[reply.Node], votes)
+	}
+}
+
+// recordAbsentPrevious takes one previous holder's results for targets, or none if its call failed.
+func recordAbsentPrevious[Result wire.Result[Result]](videos []*demotion, targets []peer.Target, results []Result) {
+	for position, target := range targets {
+		if position >= len(results) || isUnwritable(results[position].GetStatus()) {
+			videos[target.Index].absentPrevious = videos[target.Index].absentPrevious.With(target.Slot)
 		}
 	}
 }
 
-// releaseOnPreviousHolders follows commitOnPreviousHolders. A holder that fails either step releases its replica at its handoff.
+// releaseOnPreviousHolders follows commitOnPreviousHolders. An absent holder releases its replica at its handoff.
 func (coordinator *coordinator) releaseOnPreviousHolders(ctx context.Context, videos []*demotion, locationsByVideo []peer.RecordLocations) {
-	requests := map[clustermap.NodeIndex]*wire.ReleaseRequest{}
+	requests, targetsByNode := map[clustermap.NodeIndex]*wire.ReleaseRequest{}, map[clustermap.NodeIndex][]peer.Target{}
 	for index, video := range videos {
 		for slot := range video.previousReplicas.All() {
 			node := coordinator.view.Groups[video.id.GetGroup()].Slots[slot].Previous
@@ -104,8 +116,14 @@ func (coordinator *coordinator) releaseOnPreviousHolders(ctx context.Context, vi
 				requests[node] = &wire.ReleaseRequest{Lease: lease}
 			}
 			video.appendRelease(requests[node], wire.VerifiedFragments{ID: video.id, Slots: locationsByVideo[index].Fragments})
+			targetsByNode[node] = append(targetsByNode[node], peer.Target{Index: index, Slot: slot})
 		}
 	}
-	for range peer.Broadcast(ctx, coordinator.view, wire.Release, requests, getPreviousHolderOptions()) {
+	for reply := range peer.Broadcast(ctx, coordinator.view, wire.Release, requests, getPreviousHolderOptions()) {
+		var statuses []wire.Status
+		if reply.Err == nil {
+			statuses = reply.Response.Statuses
+		}
+		recordAbsentPrevious(videos, targetsByNode[reply.Node], statuses)
 	}
 }

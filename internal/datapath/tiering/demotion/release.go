@@ -56,6 +56,8 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
 		if status != wire.StatusOK && status != wire.StatusMissing {
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
+		} else {
+			videos[target.Index].released = videos[target.Index].released.With(target.Slot)
 		}
 	}
 	coordinator.releaseOnPreviousHolders(ctx, videos, locationsByVideo)
