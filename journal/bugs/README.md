@@ -208,6 +208,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A node kept its slots with one capacity disk failed and the other full](storage/failed-disk-beside-full-disk.md)
 - [A full disk of small videos stayed full after their deletion](storage/full-disk-never-reclaimed.md)
 - [Deletes of small videos used up the reserve, and were then refused](storage/full-disk-refused-deletes.md)
+- [A node formatted a network file system that was mounted through FUSE](storage/fuse-mount-was-formatted.md)
 - [A grown file system stayed full, and a late disk stayed failed](storage/grown-or-late-disk.md)
 - [The index was never merged again after a merge had lacked space](storage/index-merges-never-resumed.md)
 - [A hung disk blocked a drain, and a stalled one the rebuild on other disks](storage/index-reads-outlasted-volume.md)
