@@ -220,6 +220,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A node that started without its blob files reported nothing](storage/missing-files-at-start-unreported.md)
 - [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)
 - [One disk at two paths erased itself](storage/one-disk-at-two-paths.md)
+- [A volume on overlayfs lost its read-ahead](storage/overlayfs-counted-as-memory.md)
 - [Reclamation fell behind writes](storage/reclamation-fell-behind-writes.md)
 - [A node with full disks could not start with `--replace`](storage/replace-on-full-disk.md)
 - [A replay could start inside a void record](storage/replay-started-inside-void.md)

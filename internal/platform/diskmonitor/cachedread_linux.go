@@ -2,6 +2,9 @@ package diskmonitor
 
 import (
 	"errors"
+	"os"
+	"slices"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -20,12 +23,37 @@ func (monitor *Monitor) ReadFromPageCache(file vfs.File, buffer []byte, offset i
 	defer monitor.beginOperation(&monitor.reads).end(false)
 	var byteCount int
 	var err error
-	if monitor.isInMemory.Load() {
+	switch {
+	case !monitor.lacksNoWait.Load():
+		byteCount, err = unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+		if errors.Is(err, unix.EOPNOTSUPP) {
+			monitor.isInMemory.Store(IsOnTmpfs(descriptor))
+			monitor.lacksNoWait.Store(true)
+		}
+	case monitor.isInMemory.Load() || IsInPageCache(file, offset, len(buffer)):
 		byteCount, err = unix.Pread(int(descriptor), buffer, offset)
-	} else if byteCount, err = unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT); errors.Is(err, unix.EOPNOTSUPP) {
-		monitor.isInMemory.Store(true)
 	}
 	return err == nil && byteCount == len(buffer)
+}
+
+// IsInPageCache reports whether a range of file can be read without its disk. It starts no I/O.
+func IsInPageCache(file vfs.File, offset int64, length int) bool {
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	memoryPageBytes := os.Getpagesize()
+	paddingBytes := offset % int64(memoryPageBytes)
+	mappedBytes := int(paddingBytes) + length
+	mapping, err := unix.MmapPtr(int(descriptor), offset-paddingBytes, nil, uintptr(mappedBytes), unix.PROT_NONE, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.MunmapPtr(mapping, uintptr(mappedBytes)) }() // It fails only for an invalid range.
+	pageCount := (mappedBytes + memoryPageBytes - 1) / memoryPageBytes
+	pageFlags := slices.Grow(make([]byte, 0, 512), pageCount)[:pageCount]
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(mapping), uintptr(mappedBytes), uintptr(unsafe.Pointer(&pageFlags[0])))
+	return errno == 0 && !slices.ContainsFunc(pageFlags, func(flags byte) bool { return flags&1 == 0 })
 }
 
 // ReadAhead starts to load a range into the page cache. It is only advice, so a failure is left to the read that follows.

@@ -34,7 +34,8 @@ type Monitor struct {
 	// of those intervals, so it leaves out the time for which the process was paused.
 	OnStall func(duration time.Duration)
 
-	isInMemory atomic.Bool // The file system lacks RWF_NOWAIT, as tmpfs does.
+	lacksNoWait atomic.Bool // The file system refuses RWF_NOWAIT, as tmpfs and overlayfs do.
+	isInMemory  atomic.Bool // It is tmpfs. Only lacksNoWait leads to that check.
 
 	mutex                sync.Mutex
 	reads, writes, syncs operationClass

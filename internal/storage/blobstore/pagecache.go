@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"slices"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,26 +27,6 @@ func evictPages(file vfs.File) error {
 		return fsutil.RetryOnEINTR(func() error { return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) })
 	}
 	return nil
-}
-
-// isInPageCache reports whether a range of file can be read without its disk. It starts no I/O.
-func isInPageCache(file vfs.File, offset int64, length int) bool {
-	descriptor := file.Fd()
-	if descriptor == vfs.InvalidFd {
-		return false
-	}
-	memoryPageBytes := os.Getpagesize()
-	paddingBytes := offset % int64(memoryPageBytes)
-	mappedBytes := int(paddingBytes) + length
-	mapping, err := unix.MmapPtr(int(descriptor), offset-paddingBytes, nil, uintptr(mappedBytes), unix.PROT_NONE, unix.MAP_SHARED)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = unix.MunmapPtr(mapping, uintptr(mappedBytes)) }() // It fails only for an invalid range.
-	pageCount := (mappedBytes + memoryPageBytes - 1) / memoryPageBytes
-	pageFlags := slices.Grow(make([]byte, 0, 512), pageCount)[:pageCount]
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(mapping), uintptr(mappedBytes), uintptr(unsafe.Pointer(&pageFlags[0])))
-	return errno == 0 && !slices.ContainsFunc(pageFlags, func(flags byte) bool { return flags&1 == 0 })
 }
 
 // syncAndEvictFile makes later reads of a file, which an earlier process wrote, return only durable bytes.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
@@ -34,7 +35,7 @@ func (reader queuedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	hasWindow := reader.window != byteRange{} && !monitor.IsInMemory() && file.Fd() != vfs.InvalidFd
 	hasSeekLatency := file.volume.diskQueue.HasSeekLatency()
 	// A miss of ReadFromPageCache submits a request, which passes the queue and lacks the window.
-	mayBeCached := !hasWindow && !hasSeekLatency || isInPageCache(file.File, offset, len(buffer))
+	mayBeCached := !hasWindow && !hasSeekLatency || diskmonitor.IsInPageCache(file.File, offset, len(buffer))
 	if !mayBeCached && hasWindow && hasSeekLatency {
 		mayBeCached = reader.loadWindow() == nil // The cause of an error may be outside the range.
 	}
