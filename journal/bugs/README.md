@@ -510,6 +510,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An `init` dropped the tables of a concurrent one](s3-index/concurrent-init-dropped-tables.md)
 - [An acknowledged object got 404 after a PostgreSQL process had crashed](s3-index/crash-recovery-kept-identity.md)
 - [A flipped bit in the database gave wrong bytes](s3-index/damaged-row-was-served.md)
+- [S3 deletes failed on a full cluster although the journal's space was freed](s3-index/deleted-journal-counted-against-reserve.md)
 - [A writer in another region slows a failover (open)](s3-index/distant-writer-slows-failover.md)
 - [A fenced batch revived the changes that `rebuild --until` had discarded](s3-index/fenced-batch-revived-discarded-changes.md)
 - [Two copies of an index of release 0.5.0 could both win their first takeover](s3-index/first-takeover-lacks-tiebreakers.md)

@@ -47,6 +47,7 @@ type index struct {
 	// hasUnscannedGap is set until the scan after a gap in the log has succeeded. A checkpoint may take that gap out of
 	// the tail, so it stores this as NeedsReconciliation.
 	hasUnscannedGap atomic.Bool
+	journalGrant    journalGrant
 
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint

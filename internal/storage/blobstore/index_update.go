@@ -70,8 +70,11 @@ func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
 	}
 	if replica, hasReplica := updated.findRecord(KindReplica, 0); hasReplica {
 		index.replicas[*id] = replica.blob
-	} else if old.hasKind(KindReplica) {
+	} else if removed, hadReplica := old.findRecord(KindReplica, 0); hadReplica {
 		delete(index.replicas, *id)
+		if id.GetMediaType() == videoid.MediaTypeS3Journal {
+			index.journalGrant.addBytes(-removed.getSegmentBytes() - removed.getBlobBytes())
+		}
 	}
 	group := index.getOrAddGroup(id.GetGroup())
 	group.updateDigests(id, old, updated)

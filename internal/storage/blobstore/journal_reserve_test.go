@@ -103,3 +103,35 @@ func TestS3JournalLeavesTheSpaceForDemotion(t *testing.T) {
 		})
 	}
 }
+
+// Fragments keep the deficit open, while the journal writes and deletes four times its share of the reserve.
+func TestDeletedS3JournalReturnsItsShareOfTheReserve(t *testing.T) {
+	const reserveBytes, segmentBytes = 1 << 20, 100_000 // A segment exceeds the fast volume's reserve.
+	for name, storeReplica := range map[string]func(blobstore.Store, blobstore.Record) error{
+		"put": func(store blobstore.Store, record blobstore.Record) error {
+			return store.Put([]blobstore.Record{record})[0]
+		},
+		"staged": stageJournalReplica,
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness := newMemoryHarness(t, func(options *blobstore.Options) {
+				options.FastLimitBytes, options.CapacityLimitBytes = 1<<20, 16*reserveBytes
+			})
+			harness.fillStore(blobstore.KindReplica)
+			storetest.PutRecords(t, harness, storetest.NewRecords(0, 20, blobstore.KindFragment, segmentBytes)...)
+			const roundCount = 2 * reserveBytes / segmentBytes
+			for round := range roundCount {
+				record := newJournalReplica(round, segmentBytes)
+				harness.expectSuccess(storeReplica(harness, record))
+				storetest.PutRecords(t, harness, blobstore.Record{Key: blobstore.Key{ID: record.ID, Kind: blobstore.KindTombstone}})
+			}
+			keptCount := 0
+			for storeReplica(harness, newJournalReplica(roundCount+keptCount, segmentBytes)) == nil {
+				keptCount++
+			}
+			if keptBytes := keptCount * segmentBytes; keptBytes == 0 || keptBytes > reserveBytes/2 {
+				t.Errorf("keptBytes=%d, expected more than 0 and at most half of reserveBytes=%d", keptBytes, reserveBytes)
+			}
+		})
+	}
+}

@@ -30,7 +30,6 @@ type spaceBudget struct {
 	device               vfs.DeviceID              // of the file system
 	limitBytes           atomic.Int64              // the configured limit or the last measured size, whichever is smaller
 	pendingBytes         atomic.Int64              // admitted writes and staged replicas that the index does not count yet
-	grantedJournalBytes  atomic.Int64              // see limitJournalBytes
 	cachedUsage          atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
 	ballast              ballast
 	headroom             relocationHeadroom
@@ -57,7 +56,7 @@ type freeSpace struct {
 	fragmentBytes   int64 // unreservedBytes plus a quarter of the reserve
 	grantedBytes    int64 // unreservedBytes plus three quarters, for a fragment that reserveArbiter has selected
 	// journalBytes is unreservedBytes plus half of the reserve, for a replica of the S3 journal. An S3 delete frees
-	// nothing until its segment is stored. limitJournalBytes lowers it.
+	// nothing until its segment is stored. journalGrant lowers it.
 	journalBytes int64
 }
 
@@ -151,17 +150,8 @@ func (set *volumeSet) measureFreeSpace(target *volume) freeSpace {
 	fileSystemSpace := set.measureFileSystem(target)
 	limitBytes := target.space.limitBytes.Load()
 	free := divideSpace(limitBytes, limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).intersect(fileSystemSpace)
-	free.journalBytes = min(free.journalBytes, target.space.limitJournalBytes(free.replicaBytes))
+	free.journalBytes = min(free.journalBytes, target.index.journalGrant.limitBytes(free.replicaBytes, getReserveBytes(limitBytes)))
 	return free
-}
-
-// limitJournalBytes returns half of the reserve, less the part of a deficit in replicaBytes that the S3 journal has caused, so
-// that the journal leaves the rest of the space for demotion. It resets grantedJournalBytes if there is no deficit.
-func (budget *spaceBudget) limitJournalBytes(replicaBytes int64) int64 {
-	if replicaBytes >= 0 && budget.grantedJournalBytes.Load() != 0 {
-		budget.grantedJournalBytes.Store(0)
-	}
-	return max(replicaBytes, -budget.grantedJournalBytes.Load()) + getReserveBytes(budget.limitBytes.Load())/2
 }
 
 // getFreeBytes returns the bytes up to which records of a kind are admitted. hasGrant admits more from the reserve.

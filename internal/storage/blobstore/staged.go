@@ -286,7 +286,7 @@ func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 		})
 	}
 	if err == nil && staged.blob.hasGrant {
-		staged.blob.volume.space.grantedJournalBytes.Add(staged.blob.pendingBytes)
+		staged.blob.volume.index.journalGrant.addBytes(staged.blob.pendingBytes)
 	}
 	if staged.isAborted.Store(true); !errors.Is(err, ErrFull) {
 		staged.blob.close(err != nil)

@@ -159,7 +159,7 @@ func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex
 	}
 	if record.Kind == KindReplica && errors.Is(err, ErrFull) && record.ID.GetMediaType() == videoid.MediaTypeS3Journal {
 		if volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true); err == nil {
-			batch.volumes[volumeIndex].space.grantedJournalBytes.Add(newHeader.getRecordBytes())
+			batch.volumes[volumeIndex].index.journalGrant.addBytes(newHeader.getRecordBytes())
 		}
 	}
 	if err != nil {
