@@ -493,6 +493,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Expiry deleted 1,000 objects after their rule's removal was acknowledged](s3/removed-rule-still-expired.md)
 - [A second `Cache-Control` line was dropped, so a private object became public to caches](s3/repeated-header-was-dropped.md)
 - [Responses named the wrong part, never ended, or lacked an element](s3/responses-misled-clients.md)
+- [A video's URL stopped playing in Chromium after its first revalidation](s3/revalidated-video-was-sandboxed.md)
 - [A revocation ended every other key's access to a bucket](s3/revocation-invalidated-large-policy.md)
 - [A steady download at 24 kB/s was reset after 32 s](s3/slow-download-was-reset.md)
 - [With one machine down, 1,024 slow uploads blocked every S3 write](s3/slow-uploads-starved-journal.md)

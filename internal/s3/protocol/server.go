@@ -25,7 +25,6 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/extents"
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -138,13 +137,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 	reportStalledBody(c.RequestCtx())
 	correctLastPage(c)
 	decodeDeniedResources(c.RequestCtx())
-	header := &c.Response().Header
-	header.Set("X-Content-Type-Options", "nosniff")
-	// Any uploader chooses its content type. Media types are exempt, because they run no script.
-	mediaType := videoid.FindMediaType(string(header.ContentType()))
-	if mediaType == videoid.MediaTypeUnknown || mediaType.IsXML() {
-		header.Set("Content-Security-Policy", "sandbox")
-	}
+	restrictContent(&c.Response().Header)
 	setLinger(c.RequestCtx())
 	s.backend.auditResponse(c)
 	s.metrics.recordRequest(c, time.Since(startedAt))
