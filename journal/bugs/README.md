@@ -481,6 +481,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Invalid writes got `200`, and replaced data or lost their options](s3/invalid-writes-succeeded.md)
 - [A large form that ended with a bare boundary was refused](s3/large-form-needed-closing-dashes.md)
 - [A batch delete took effect and answered `500`](s3/large-response-got-500.md)
+- [`Last-Modified` followed `Date`](s3/last-modified-followed-date.md)
 - [Whole uploads were refused](s3/length-of-a-body-was-misjudged.md)
 - [The manual's upload lost parts, and its migration lost objects](s3/manual-truncated-uploads-and-skipped-keys.md)
 - [`?versionId=null` read past a `Deny`, and was refused to a key with every grant](s3/null-version-escaped-policy.md)

@@ -126,7 +126,7 @@ func TestSignedReadCoversItsPrefixOnly(t *testing.T) {
 	directory := strings.TrimSuffix(path, "master.m3u8")
 	segment := directory + "a%20b%25.ts"
 	f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, "v/4/master.m3u8",
-		"Cache-Control: max-age=0, must-revalidate", "Access-Control-Allow-Origin: *")
+		"Cache-Control: max-age=0, must-revalidate", "Access-Control-Allow-Origin: *", "Cross-Origin-Resource-Policy: cross-origin")
 	f.expectReply(f.sendRequest(http.MethodGet, segment, "", "Range: bytes=3-"), http.StatusPartialContent, "ment",
 		"Cache-Control: max-age=3600, must-revalidate", "Content-Range: bytes 3-6/7")
 	f.expectReply(f.sendRequest(http.MethodHead, segment, ""), http.StatusOK, "", "Content-Length: 7")

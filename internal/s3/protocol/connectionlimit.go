@@ -15,6 +15,7 @@ const (
 	// A connection beyond maxRefusalCount concurrent refusals is closed without a response.
 	maxRefusalCount = 1024
 	refusalTimeout  = 5 * time.Second
+	headPrefix      = "HEAD "
 )
 
 // limitingListener answers 503 to the connections beyond a limit. fasthttp's own limit closes a TLS connection instead.
@@ -48,11 +49,16 @@ func refuseConnection(connection net.Conn) {
 	timer := time.AfterFunc(refusalTimeout, func() { _ = unwrapConnection(connection).Conn.Close() })
 	defer timer.Stop()
 	defer connection.Close()
-	if _, err := connection.Read(make([]byte, 1)); err != nil {
+	start := make([]byte, len(headPrefix))
+	if _, err := io.ReadFull(connection, start); err != nil {
 		return
 	}
 	body := s3err.GetAPIError(s3err.ErrSlowDown).XMLBody(utils.NewS3RequestID(), utils.NewS3HostID())
+	bodyBytes := len(body)
+	if string(start) == headPrefix {
+		body = nil
+	}
 	fmt.Fprintf(connection, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/xml\r\n"+
-		"Content-Length: %d\r\n\r\n%s", len(body), body)
+		"Content-Length: %d\r\n\r\n%s", bodyBytes, body)
 	_, _ = io.Copy(io.Discard, connection)
 }

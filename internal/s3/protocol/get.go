@@ -49,6 +49,7 @@ func (b *objectBackend) selectRange(ctx context.Context, read objectRead) (selec
 	if err != nil {
 		return selection{}, err
 	}
+	advanceDate(selected.ModifiedAt)
 	preconditions := read.preconditions
 	preconditions.IfMatch = findInETagList(preconditions.IfMatch, selected.ETag, "")
 	if listsVideoETag(read.preconditions.IfMatch, selected.Object) {
@@ -244,6 +245,7 @@ func (b *objectBackend) GetObjectAttributes(ctx context.Context, input *s3.GetOb
 	}
 	// The library would send output.LastModified in the format of asctime, which minio-go cannot parse.
 	getRequest(ctx).Response.Header.SetLastModified(object.ModifiedAt)
+	advanceDate(object.ModifiedAt)
 	if object.Checksum.Value != "" {
 		output.Checksum = &types.Checksum{ChecksumType: types.ChecksumType(object.Checksum.Type)}
 		value, _, _ := strings.Cut(object.Checksum.Value, "-") // Here S3 omits the number of parts.

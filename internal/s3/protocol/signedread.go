@@ -28,6 +28,7 @@ const defaultMaxAge = time.Hour
 // may read it.
 func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 	c.Set("Access-Control-Allow-Origin", "*")
+	c.Set("Cross-Origin-Resource-Policy", "cross-origin")
 	c.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Length, Content-Range, ETag")
 	switch c.Method() {
 	case http.MethodGet, http.MethodHead:
