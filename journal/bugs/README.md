@@ -491,6 +491,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A `Deny` was accepted and never applied, and valid policies were refused](s3/policy-validation-differed-from-evaluation.md)
 - [A read could return a new bucket's data under the policy of a deleted one](s3/read-entered-recreated-bucket.md)
 - [A cached redirect led to `410`, and a redirected ETag failed `If-Match`](s3/redirect-outlived-its-target.md)
+- [The gateway sent `100 Continue` before it authenticated](s3/refused-upload-was-continued.md)
 - [Expiry deleted 1,000 objects after their rule's removal was acknowledged](s3/removed-rule-still-expired.md)
 - [A second `Cache-Control` line was dropped, so a private object became public to caches](s3/repeated-header-was-dropped.md)
 - [Responses named the wrong part, never ended, or lacked an element](s3/responses-misled-clients.md)

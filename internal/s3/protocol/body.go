@@ -55,6 +55,9 @@ func wrapRawBody(request *fasthttp.RequestCtx) {
 	header := &request.Request.Header
 	// The library's wrapper of the stream remains below, because it drains what a handler has not read.
 	stream, _ := request.Value(string(utils.ContextKeyBodyStream)).(io.Reader)
+	if probe := getBodyProbe(request); probe != nil {
+		stream = probe
+	}
 	body := &rawBody{
 		stream:      cmp.Or[io.Reader](stream, http.NoBody),
 		unreadBytes: int64(header.ContentLength()),

@@ -46,6 +46,7 @@ func (s *Server) configureHTTP(server *fasthttp.Server) {
 			request.SetConnectionClose()
 		}
 	}
+	s.http.ExpectHandler = s.answerExpectation
 	s.http.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
 		switch state {
 		case fasthttp.StateActive:

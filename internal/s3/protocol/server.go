@@ -131,6 +131,9 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 		moveBucketToPath(c, hostBucket)
 	}
 	err := s.routeRequest(c)
+	if probe := getBodyProbe(c.RequestCtx()); probe != nil && probe.wasRead {
+		return nil // The response is discarded, and the request runs again.
+	}
 	if hostBucket != "" {
 		removeBucketFromLocation(c, hostBucket)
 	}
