@@ -485,6 +485,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Whole uploads were refused](s3/length-of-a-body-was-misjudged.md)
 - [The manual's upload lost parts, and its migration lost objects](s3/manual-truncated-uploads-and-skipped-keys.md)
 - [`?versionId=null` read past a `Deny`, and was refused to a key with every grant](s3/null-version-escaped-policy.md)
+- [The gateway reset a reader that paused for 30 s](s3/paused-download-was-reset.md)
 - [A playlist with `Cache-Control: public` could be cached for an hour](s3/playlist-cached-for-an-hour.md)
 - [`aws:SourceIp` and `aws:SecureTransport` described the proxy](s3/policy-described-the-proxy.md)
 - [`?prefix=` changed the authorization of a read, and an empty prefix escaped a `Deny`](s3/policy-keys-in-wrong-requests.md)

@@ -111,6 +111,17 @@ func NewStore(options Options) (*Store, error) {
 // Close frees the cache once every Reader is closed.
 func (s *Store) Close() { s.cache.chunks.Close() }
 
+// WaitForSpareDownload reports whether the number of downloads has been below its limit within timeout.
+func (s *Store) WaitForSpareDownload(timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if s.downloads.Acquire(ctx, 1) != nil {
+		return false
+	}
+	s.downloads.Release(1)
+	return true
+}
+
 // FindNode returns the URL of a healthy node, preferably one that stores extent.
 func (s *Store) FindNode(extent index.Extent) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), findNodeTimeout)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
@@ -29,6 +30,7 @@ type objectBackend struct {
 	audit       *audit.Log
 	failureLog  rate.Sometimes
 	policyCache policyCache
+	stalled     httputil.StalledList
 }
 
 func newObjectBackend(options Options) *objectBackend {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -9,12 +10,16 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
 	// A connection beyond maxRefusalCount concurrent refusals is closed without a response.
 	maxRefusalCount = 1024
 	refusalTimeout  = 5 * time.Second
+	// evictionTimeout bounds the wait for an evicted connection to release its resources.
+	evictionTimeout = time.Second
 	headPrefix      = "HEAD "
 )
 
@@ -24,13 +29,14 @@ type limitingListener struct {
 	// The server releases a unit of connections for each accepted connection that it has closed.
 	connections *semaphore.Weighted
 	refusals    *semaphore.Weighted
+	stalled     *httputil.StalledList
 }
 
 func (l limitingListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		switch {
-		case err != nil || l.connections.TryAcquire(1):
+		case err != nil || l.connections.TryAcquire(1) || l.replaceStalled():
 			return connection, err
 		case l.refusals.TryAcquire(1):
 			go func() {
@@ -41,6 +47,13 @@ func (l limitingListener) Accept() (net.Conn, error) {
 			_ = connection.Close()
 		}
 	}
+}
+
+// replaceStalled takes the unit of the connection that has been stalled longest, if there is one.
+func (l limitingListener) replaceStalled() (isAcquired bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), evictionTimeout)
+	defer cancel()
+	return l.stalled.EvictOldest() && l.connections.Acquire(ctx, 1) == nil
 }
 
 // refuseConnection responds after the start of a request, because clients discard a response that precedes it.

@@ -174,7 +174,7 @@ func (b *objectBackend) deriveCopy(
 	if algorithm == "" || algorithm == source.Checksum.Algorithm && source.Checksum.Type == fullObjectType {
 		return object, nil
 	}
-	body, err := b.Extents.OpenRange(source.Extents, 0, source.SizeBytes)
+	body, err := b.openRange(source.Extents, 0, source.SizeBytes)
 	if err != nil {
 		return object, err
 	}
@@ -214,7 +214,7 @@ func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPart
 	if length > maxBodyBytes {
 		return output, s3err.GetCopySourceObjectTooLargeErr(maxBodyBytes)
 	}
-	body, err := b.Extents.OpenRange(source.Extents, offset, length)
+	body, err := b.openRange(source.Extents, offset, length)
 	if err != nil {
 		return output, b.convertError(err)
 	}

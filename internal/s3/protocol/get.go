@@ -101,12 +101,21 @@ func selectPart(object *index.Object, partNumber int32) (selection, error) {
 	return selected, nil
 }
 
+// openRange replaces a stalled download if the limit of downloads is reached.
+func (b *objectBackend) openRange(stored []index.Extent, offset, length int64) (*extents.Reader, error) {
+	body, err := b.Extents.OpenRange(stored, offset, length)
+	for errors.Is(err, extents.ErrBusy) && b.stalled.EvictOldest() && b.Extents.WaitForSpareDownload(evictionTimeout) {
+		body, err = b.Extents.OpenRange(stored, offset, length)
+	}
+	return body, err
+}
+
 // openSelection opens *selected. If collection has deleted its extent since the lookup, it selects the current object.
 func (b *objectBackend) openSelection(
 	request *fasthttp.RequestCtx, read objectRead, selected *selection,
 ) (*extents.Reader, error) {
 	for {
-		body, openErr := b.Extents.OpenRange(selected.Extents, selected.offset, selected.length)
+		body, openErr := b.openRange(selected.Extents, selected.offset, selected.length)
 		if !errors.Is(openErr, client.ErrDeleted) {
 			if openErr == nil && !request.IsTLS() {
 				body.IsZeroCopy = true

@@ -93,11 +93,12 @@ func writeError(request *fasthttp.RequestCtx, err error) {
 // Serve serves the connections of listener until Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	s.http.ReadTimeout = s.idleTimeout
-	listener = timeoutListener{httputil.RetryAccepts(congestion.WrapListener(listener), s.backend.Logger), s.idleTimeout}
+	stalled := &s.backend.stalled
+	listener = timeoutListener{httputil.RetryAccepts(congestion.WrapListener(listener), s.backend.Logger), s.idleTimeout, stalled}
 	if s.backend.TLSConfig != nil {
 		listener = tlsListener{listener, s.backend.TLSConfig, &s.backend.buffers}
 	}
-	return s.http.Serve(limitingListener{listener, s.connections, semaphore.NewWeighted(maxRefusalCount)})
+	return s.http.Serve(limitingListener{listener, s.connections, semaphore.NewWeighted(maxRefusalCount), stalled})
 }
 
 // StartDrain fails the health check, and closes each connection after its next response. Requests still succeed.
@@ -106,8 +107,9 @@ func (s *Server) StartDrain() { s.isDraining.Store(true) }
 // SetStoreReachable with false fails the health check.
 func (s *Server) SetStoreReachable(isReachable bool) { s.isStoreUnreachable.Store(!isReachable) }
 
-// Shutdown closes the listener, and waits for the requests in progress for at most timeout.
+// Shutdown closes the listener and the stalled connections, and waits for the other requests for at most timeout.
 func (s *Server) Shutdown(timeout time.Duration) error {
+	s.backend.stalled.EvictAll()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	// fasthttp closes the idle connections one by one without checking ctx, and each close of TLS can block.

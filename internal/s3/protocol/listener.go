@@ -11,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/s3/extents"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
@@ -29,6 +30,7 @@ const (
 type timeoutListener struct {
 	net.Listener
 	idleTimeout time.Duration
+	stalled     *httputil.StalledList
 }
 
 func (l timeoutListener) Accept() (net.Conn, error) {
@@ -36,14 +38,15 @@ func (l timeoutListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &timeoutConnection{Conn: connection, idleTimeout: l.idleTimeout}, nil
+	return &timeoutConnection{Conn: connection, idleTimeout: l.idleTimeout, stalled: l.stalled}, nil
 }
 
-// timeoutConnection fails a read that gets no byte, and a write whose client acknowledges none, within idleTimeout.
-// An explicit read deadline takes precedence.
+// timeoutConnection fails a read that gets no byte within idleTimeout, unless it has an explicit read deadline.
+// A write whose client acknowledges none for that long, as a paused player does, waits in stalled.
 type timeoutConnection struct {
 	net.Conn
 	idleTimeout     time.Duration
+	stalled         *httputil.StalledList
 	hasReadDeadline atomic.Bool
 	shouldLinger    atomic.Bool
 	// isUsed is set by the first byte of a request.
@@ -107,26 +110,47 @@ func (c *timeoutConnection) Write(data []byte) (int, error) {
 	return c.writeBytes(data)
 }
 
-// writeBytes measures progress by the client's acknowledgements. A write is no measure, because Linux resumes it only
-// once a third of the send buffer is free, which takes a slow viewer longer than idleTimeout.
-func (c *timeoutConnection) writeBytes(data []byte) (totalBytes int, err error) {
+// writeBytes ends only with an error of the socket. The kernel reports one if the client stops answering.
+func (c *timeoutConnection) writeBytes(data []byte) (int, error) {
+	byteCount, err := c.writeForInterval(data)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return c.waitForClient(data, byteCount)
+	}
+	return byteCount, err
+}
+
+func (c *timeoutConnection) writeForInterval(data []byte) (int, error) {
 	const checksPerTimeout = 16
-	var progressAt time.Time
-	acknowledgedBytes := int64(-1)
+	if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout / checksPerTimeout)); err != nil {
+		return 0, err
+	}
+	return c.copyBytes(data)
+}
+
+// waitForClient writes data from offset on, and measures progress by the client's acknowledgements. A write is no
+// measure, because Linux resumes it only once a third of the send buffer is free, which takes a slow viewer longer than
+// idleTimeout.
+func (c *timeoutConnection) waitForClient(data []byte, offset int) (int, error) {
+	entry := &httputil.StalledEntry{Connection: c}
+	defer c.stalled.RemoveEntry(entry)
+	acknowledgedBytes, progressAt := c.getAcknowledgedBytes(), time.Now()
 	for {
-		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout / checksPerTimeout)); err != nil {
-			return totalBytes, err
-		}
-		byteCount, err := c.copyBytes(data[totalBytes:])
-		totalBytes += byteCount
+		byteCount, err := c.writeForInterval(data[offset:])
+		offset += byteCount
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return totalBytes, err
+			return offset, err
 		}
 		if currentBytes := c.getAcknowledgedBytes(); currentBytes != acknowledgedBytes {
 			acknowledgedBytes, progressAt = currentBytes, time.Now()
+			c.stalled.RemoveEntry(entry)
 		} else if time.Since(progressAt) >= c.idleTimeout {
-			c.discardUnsentAtClose()
-			return totalBytes, err
+			c.stalled.AddEntry(entry, int(c.sentBytes.Load()-currentBytes))
 		}
 	}
+}
+
+// Evict implements httputil.Evictable.
+func (c *timeoutConnection) Evict() {
+	c.discardUnsentAtClose()
+	go c.Conn.Close() // It waits for the write to return.
 }

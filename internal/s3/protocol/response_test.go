@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/s3/index"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
@@ -258,7 +259,8 @@ func TestWriteToASlowReaderContinues(t *testing.T) {
 	testsupport.RequireSuccess(t, err)
 	defer receiver.Close()
 	testsupport.RequireSuccess(t, receiver.(*net.TCPConn).SetReadBuffer(32<<10))
-	sender, err := timeoutListener{listener, idleTimeout}.Accept()
+	var stalled httputil.StalledList
+	sender, err := timeoutListener{listener, idleTimeout, &stalled}.Accept()
 	testsupport.RequireSuccess(t, err)
 	defer sender.Close()
 	// As in writePinnedChunk, the write starts with a full buffer.
@@ -279,6 +281,9 @@ func TestWriteToASlowReaderContinues(t *testing.T) {
 		case err := <-writeErrors:
 			t.Fatal(err)
 		case <-time.After(idleTimeout / 20):
+		}
+		if stalled.CountEntries() > 0 {
+			t.Fatal("a slow reader counts as stalled")
 		}
 	}
 }

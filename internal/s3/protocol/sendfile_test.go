@@ -6,13 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -87,7 +87,7 @@ func TestPausedDownloadUnpinsItsChunk(t *testing.T) {
 	f.expectReply(f.readReply(http.ReadResponse(bufio.NewReader(connection), nil)), http.StatusOK, content)
 }
 
-func TestWriteTimeoutDiscardsTheSendBuffer(t *testing.T) {
+func TestEvictionDiscardsTheSendBuffer(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testsupport.RequireSuccess(t, err)
@@ -95,12 +95,18 @@ func TestWriteTimeoutDiscardsTheSendBuffer(t *testing.T) {
 	receiver, err := net.Dial("tcp", listener.Addr().String())
 	testsupport.RequireSuccess(t, err)
 	defer receiver.Close()
-	sender, err := timeoutListener{listener, 10 * time.Millisecond}.Accept()
+	var stalled httputil.StalledList
+	sender, err := timeoutListener{listener, 100 * time.Millisecond, &stalled}.Accept()
 	testsupport.RequireSuccess(t, err)
-	_, writeErr := sender.Write(make([]byte, 64<<20))
-	testsupport.RequireSuccess(t, sender.Close())
+	writeErrors := make(chan error, 1)
+	go func() {
+		_, err := sender.Write(make([]byte, 64<<20))
+		writeErrors <- err
+	}()
+	testsupport.WaitUntil(t, time.Minute, "the write is evicted", stalled.EvictOldest)
+	writeErr := <-writeErrors
 	_, readErr := io.Copy(io.Discard, receiver)
-	if !errors.Is(writeErr, os.ErrDeadlineExceeded) || !errors.Is(readErr, syscall.ECONNRESET) {
+	if !errors.Is(writeErr, net.ErrClosed) || !errors.Is(readErr, syscall.ECONNRESET) {
 		t.Errorf("writeErr=%v readErr=%v", writeErr, readErr)
 	}
 }

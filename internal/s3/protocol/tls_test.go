@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -52,10 +53,11 @@ func TestObjectsOverTLS(t *testing.T) {
 func TestTLSBatchIsOneWriteThatDoesNotDelayClose(t *testing.T) {
 	serverConfig, clientConfig := createTLSConfigs()
 	serverConfig.SessionTicketsDisabled = true // net.Pipe has no buffer for them.
-	for _, shouldTimeOut := range []bool{false, true} {
+	for _, shouldEvict := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			serverEnd, clientEnd := net.Pipe()
-			records := &recordBatcher{Conn: &timeoutConnection{Conn: serverEnd, idleTimeout: time.Minute}}
+			var stalled httputil.StalledList
+			records := &recordBatcher{Conn: &timeoutConnection{Conn: serverEnd, idleTimeout: time.Minute, stalled: &stalled}}
 			sender := &tlsConnection{tls.Server(records, serverConfig), records, new(buffer.Pool)}
 			var writeErr error
 			go func() { _, writeErr = sender.Write(make([]byte, 2*maxBatchBytes)) }()
@@ -63,8 +65,11 @@ func TestTLSBatchIsOneWriteThatDoesNotDelayClose(t *testing.T) {
 			if byteCount, err := clientEnd.Read(make([]byte, 2*maxBatchBytes)); byteCount < maxBatchBytes {
 				t.Errorf("the first write has byteCount=%d err=%v", byteCount, err)
 			}
-			if shouldTimeOut {
-				time.Sleep(time.Minute)
+			if shouldEvict {
+				time.Sleep(2 * time.Minute)
+				if !stalled.EvictOldest() {
+					t.Error("the connection does not count as stalled")
+				}
 			}
 			synctest.Wait()
 			startedAt := time.Now()

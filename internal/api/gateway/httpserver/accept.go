@@ -95,7 +95,7 @@ func (server *Server) startConnection(accepted net.Conn) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	isRefused := len(server.connections)-server.refusedCount >= server.options.MaxConnections &&
-		!server.closeOldestIdleLocked() && !server.stalled.evictOldest()
+		!server.closeOldestIdleLocked() && !server.stalled.EvictOldest()
 	if server.isShuttingDown.Load() || (isRefused && server.refusedCount >= maxRefusedCount) {
 		_ = accepted.Close()
 		return

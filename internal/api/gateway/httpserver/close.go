@@ -43,8 +43,8 @@ func (connection *connection) discardInput() {
 	if _, isOpen := connection.discardFor(server.options.Timeouts.Linger); !isOpen || connection.isRefused {
 		return
 	}
-	server.stalled.addEntry(&connection.stalledEntry, 0)
-	defer server.stalled.removeEntry(&connection.stalledEntry)
+	server.stalled.AddEntry(&connection.stalledEntry, 0)
+	defer server.stalled.RemoveEntry(&connection.stalledEntry)
 	for startTime := time.Now(); time.Since(startTime) < maxDiscardDuration; {
 		if byteCount, isOpen := connection.discardFor(server.options.Timeouts.Transfer); !isOpen || byteCount == 0 {
 			return

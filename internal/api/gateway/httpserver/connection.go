@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -38,7 +39,7 @@ type connection struct {
 	idleDeadline   atomic.Int64 // for the first byte of the next request, in the same unit
 	needsIdleCheck atomic.Bool
 	isRefused      bool
-	stalledEntry   stalledEntry
+	stalledEntry   httputil.StalledEntry
 	handler        handlerState
 	readCtx        context.Context // of each ServeRead, and of each handlerGeneral
 	cancelReads    context.CancelCauseFunc
@@ -63,7 +64,7 @@ func newConnection(server *Server, accepted net.Conn, isRefused bool) *connectio
 		accepted = eventloop.NewSocket(tcpConnection)
 	}
 	created := &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused}
-	created.stalledEntry.accepted = accepted
+	created.stalledEntry.Connection = created
 	created.readCtx, created.cancelReads = context.WithCancelCause(server.ctx)
 	created.markIdle(server.options.Timeouts.Header)
 	return created

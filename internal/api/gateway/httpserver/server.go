@@ -29,6 +29,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -95,7 +96,7 @@ type Server struct {
 	isShuttingDown  atomic.Bool      // set under mutex
 	loops           *eventloop.Group // set under mutex by the first Serve
 	openConnections sync.WaitGroup
-	stalled         stalledList
+	stalled         httputil.StalledList
 	buffers         buffer.Pool
 	batchBudget     *semaphore.Weighted // of batchBudgetBytes
 	startScans      sync.Once
@@ -162,9 +163,7 @@ func (server *Server) GetConnectionCount() int {
 
 // GetStalledCount returns the number of connections that only wait for their client, and can be evicted.
 func (server *Server) GetStalledCount() int {
-	server.stalled.mutex.Lock()
-	defer server.stalled.mutex.Unlock()
-	return server.stalled.entries.Len()
+	return server.stalled.CountEntries()
 }
 
 // Shutdown stops accepting connections, answers the requests in progress with "Connection: close",
@@ -189,9 +188,7 @@ func (server *Server) Shutdown(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 			server.closeConnections((*connection).tryMarkClosed)
-			for hasEvicted := true; hasEvicted; {
-				hasEvicted = server.stalled.evictOldest()
-			}
+			server.stalled.EvictAll()
 		case <-ctx.Done():
 			server.abort()
 			server.closeConnections(func(*connection) bool { return true })
