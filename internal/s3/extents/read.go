@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// readAheadBytes is the distance from the end of an extent at which the next one is opened.
-	readAheadBytes = 1 << 20
 	// firstChunkTimeout lets the client try a second node after one that stalls.
 	firstChunkTimeout = 15 * time.Second
 )
@@ -39,8 +37,8 @@ type Reader struct {
 	unopenedBytes  int64
 	hasTakenExtent bool
 
-	current extentReader
-	next    chan extentReader // nil unless the next extent is being opened
+	current   extentReader
+	readAhead readAhead
 }
 
 // OpenRange returns once the first chunk of the range is verified. The range must be within extents.
@@ -51,6 +49,7 @@ func (s *Store) OpenRange(extents []index.Extent, offset, length int64) (*Reader
 		offset:        offset,
 		unopenedBytes: length,
 		isCounted:     length > videoid.ChunkBytes,
+		readAhead:     readAhead{windowBytes: minWindowBytes},
 	}
 	if r.isCounted && !s.downloads.TryAcquire(1) {
 		return nil, ErrBusy
@@ -85,34 +84,37 @@ func (r *Reader) takeExtent() extentReader {
 
 // fillBuffer gives current unread bytes, or returns the error that ends the stream.
 func (r *Reader) fillBuffer() error {
-	switch current := &r.current; {
-	case len(current.unread) > 0 || current.err != nil:
-		return current.err
-	case current.offset < current.end:
-		current.loadChunk()
-	default:
+	if len(r.current.unread) > 0 || r.current.err != nil {
+		return r.current.err
+	}
+	var startedAt time.Time
+	mayGrowWindow := r.hasTakenExtent && r.unopenedBytes > 0
+	if mayGrowWindow {
+		startedAt = time.Now()
+	}
+	if r.current.offset < r.current.end {
+		r.current.loadChunk()
+	} else {
 		r.advanceExtent()
 	}
-	if err := r.current.err; err != nil && !errors.Is(err, io.EOF) && r.current.continuesView {
-		r.store.truncationLog.Do(func() { r.store.logger.Warn("a download ends short of its range", "error", err) })
+	if err := r.current.err; err != nil {
+		if !errors.Is(err, io.EOF) && r.current.continuesView {
+			r.store.truncationLog.Do(func() { r.store.logger.Warn("a download ends short of its range", "error", err) })
+		}
+		return err
 	}
-	if r.current.err == nil && r.current.end-r.current.offset <= readAheadBytes && r.next == nil && r.unopenedBytes > 0 {
-		r.next = make(chan extentReader, 1)
-		go func(extent extentReader, next chan<- extentReader) {
-			extent.loadFirstChunk()
-			extent.unpinChunk()
-			next <- extent
-		}(r.takeExtent(), r.next)
+	if mayGrowWindow {
+		r.readAhead.recordWait(time.Since(startedAt))
 	}
-	return r.current.err
+	r.openExtentsAhead()
+	return nil
 }
 
 func (r *Reader) advanceExtent() {
 	r.current.releaseResources()
 	switch {
-	case r.next != nil:
-		r.current = <-r.next
-		r.next = nil
+	case len(r.readAhead.opened) > 0:
+		r.current = r.takeOpenedExtent()
 	case r.unopenedBytes > 0:
 		r.current = r.takeExtent()
 		r.current.loadFirstChunk()
@@ -180,10 +182,9 @@ func (r *Reader) Close() error {
 	r.current.releaseResources()
 	r.current = extentReader{err: io.ErrClosedPipe}
 	r.cancel()
-	if r.next != nil {
-		next := <-r.next
+	for len(r.readAhead.opened) > 0 {
+		next := r.takeOpenedExtent()
 		next.releaseResources()
-		r.next = nil
 	}
 	if r.isCounted {
 		r.store.downloads.Release(1)

@@ -24,6 +24,8 @@ const (
 	// An upload holds at most 2.5 MiB, and a download of several chunks 3 MiB.
 	maxUploadCount   = 1024
 	maxDownloadCount = 4096
+	// maxExtraExtentCount bounds the extents that all downloads have opened beyond their next one.
+	maxExtraExtentCount = 1024
 
 	findNodeTimeout = 2 * time.Second
 	// changeTimeout bounds a call of DeleteVideos or DemoteVideos.
@@ -41,6 +43,7 @@ type Store struct {
 	logger        *slog.Logger
 	uploads       *semaphore.Weighted
 	downloads     *semaphore.Weighted
+	extraExtents  *semaphore.Weighted
 	buffers       buffer.Pool
 	spool         spool
 	spoolLog      rate.Sometimes
@@ -84,6 +87,7 @@ func NewStore(options Options) (*Store, error) {
 		logger:        cmp.Or(options.Logger, slog.Default()),
 		uploads:       semaphore.NewWeighted(maxUploadCount),
 		downloads:     semaphore.NewWeighted(maxDownloadCount),
+		extraExtents:  semaphore.NewWeighted(maxExtraExtentCount),
 		spool:         spool{capacityBytes: options.SpoolBytes, createFile: createUnlinkedFile},
 		spoolLog:      rate.Sometimes{Interval: time.Minute},
 		truncationLog: rate.Sometimes{First: 10, Interval: time.Second},
