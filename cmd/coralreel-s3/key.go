@@ -36,6 +36,9 @@ func addResultPrinter(command *cobra.Command) func(value any, text string) error
 		if *isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(value)
 		}
+		if text == "" {
+			return nil
+		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, text)
 		return table.Flush()

@@ -34,7 +34,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetUsageTemplate(root.UsageTemplate() + commandline.ExitCodeHelp)
 	flags := addGlobalFlags(root)
-	root.AddCommand(newServeCommand(flags), newKeyCommand(flags), newBucketCommand(flags))
+	root.AddCommand(newServeCommand(flags), newKeyCommand(flags), newBucketCommand(flags), newLocateCommand(flags))
 	root.AddCommand(newIndexCommands(flags)...)
 	return root
 }

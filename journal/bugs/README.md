@@ -500,6 +500,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A revocation ended every other key's access to a bucket](s3/revocation-invalidated-large-policy.md)
 - [A steady download at 24 kB/s was reset after 32 s](s3/slow-download-was-reset.md)
 - [With one machine down, 1,024 slow uploads blocked every S3 write](s3/slow-uploads-starved-journal.md)
+- [No command gave the video IDs that the takedown of an object needs](s3/takedown-had-no-video-id.md)
 - [A truncated body in signed chunks, and undecoded framing, were stored with `200`](s3/truncated-or-framed-body-was-stored.md)
 - [An upgrade silently admitted requests that a stored Deny had refused](s3/upgrade-opened-a-deny.md)
 - [A revoked key's upload replaced an object of a bucket that was created again](s3/upload-entered-recreated-bucket.md)
