@@ -76,6 +76,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A dropped digest trailer was not missed](http/dropped-digest-trailer.md)
 - [A half-close ended an upload or a later slice that waited](http/half-close-refuses-waiting-upload.md)
 - [A half-close truncated an admitted view](http/half-close-truncated-view.md)
+- [Ordinary files got a wrong media type, or none](http/media-type-was-misdetected.md)
 - [A refused `HEAD` had a body, and three other violations of HTTP](http/minor-violations-of-http.md)
 - [A burst of multi-range reads deadlocked a gateway](http/multi-range-deadlock.md)
 - [`OPTIONS *` bypassed the admin listener's framing check](http/options-asterisk-bypassed-framing-check.md)

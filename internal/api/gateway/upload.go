@@ -33,7 +33,7 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 		server.uploadAttempts.Store(attemptKey, body)
 		defer server.uploadAttempts.CompareAndDelete(attemptKey, body)
 	}
-	buffered := bufio.NewReaderSize(body, detectionBytes)
+	buffered := bufio.NewReaderSize(body, detectionBufferBytes)
 	mediaType, err := chooseMediaType(getContentType(request), buffered)
 	if err != nil {
 		return response{}, err
