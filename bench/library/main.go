@@ -23,6 +23,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/provision"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
@@ -122,8 +123,8 @@ func (library *generator) storeVideos(nodePattern string, first, end int) (err e
 			return openErr
 		}
 		defer func() { err = errors.Join(err, store.Close()) }()
-		// Otherwise the node searches its whole index for missing start shards, during the measurements.
-		if err := store.SetValue(repair.StartShardsCompleteName, []byte{1}); err != nil {
+		// Otherwise the node searches its whole index for missing heads, during the measurements.
+		if err := store.SetValue(repair.HeadsCompleteName, repair.EncodeHeadLayout(head.Layout{})); err != nil {
 			return err
 		}
 		stores[clustermap.NodeIndex(index)] = store

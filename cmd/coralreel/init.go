@@ -183,7 +183,7 @@ func printFirstStart(output io.Writer, topology provision.Topology, outputDirect
 
 func printStripeLayout(output io.Writer, layout provision.StripeLayout) {
 	fmt.Fprintf(output, "stripe.width = %d: the storage ratio of cold videos is %.2f bytes per byte, "+
-		"plus start shards and headers. 'coralreel cluster set' can raise the width for later uploads.\n",
+		"plus heads and headers. 'coralreel cluster set' can raise the width for later uploads.\n",
 		layout.Width, layout.StorageRatio)
 	if layout.Width > config.Default().Stripe.Width {
 		fmt.Fprintln(output, "Each rebuild of so wide a stripe takes more seeks: size the fast disks as in docs/scaling.md.")

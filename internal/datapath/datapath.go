@@ -73,6 +73,7 @@ type Options struct {
 	CacheBytes           int64
 	RepairBytesPerSecond int64
 	ScrubInterval        time.Duration
+	HeadLayout           head.Layout
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -122,7 +123,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
-		Blobs: options.Store, Network: network, Clock: options.Clock, Logger: options.Logger,
+		Blobs: options.Store, Network: network, Clock: options.Clock, Logger: options.Logger, HeadLayout: options.HeadLayout,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
 		OnSuperseded:      node.feed.MarkDataStale,
@@ -144,7 +145,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.Gate.RegisterMetrics(options.Registerer)
 	fetcher := fetch.NewFetcher(ctx, fetch.Options{
 		Network: network, Freshness: tracker, Gate: node.Gate, HasReplica: node.Local.HasReplica, IsDeleted: node.feed.IsDeleted,
-		Logger: options.Logger, Registerer: options.Registerer,
+		GetHeadLayout: node.Local.GetHeadLayout, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.lookups = deletion.NewLookups(deletion.LookupOptions{
 		Feed: node.feed, Cache: node.Cache, IsDiskOutdated: node.Local.Sequences.IsOutdated, Registerer: options.Registerer,

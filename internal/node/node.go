@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
@@ -163,6 +164,7 @@ func (process *process) run(ctx context.Context) (err error) {
 		MaxStorageRatio: configuration.Heat.MaxStorageRatio,
 		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: halfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
+		HeadLayout:         head.Layout{SizeBytes: configuration.Stripe.HeadBytes, RegionCount: configuration.Stripe.HeadRegionCount},
 		GetSchedulingDelay: process.scheduling.GetDelay, Loops: process.loops, Gate: gate,
 		Logger: process.logger, Registerer: process.metrics,
 	})

@@ -15,8 +15,20 @@ func (process *process) trackSettings(publicServer *gateway.Server) *settings.Tr
 	setters := map[string]settings.Setter{
 		config.KeyCacheMemoryBytes: func(next *config.Config) error { return dataPath.Cache.SetCapacity(next.Cache.MemoryBytes) },
 	}
+	// In the argument of a setter, only its own key is sure to have the cluster's value.
+	layout := dataPath.GetHeadLayout()
+	setHeadBytes := func(next *config.Config) {
+		layout.SizeBytes = next.Stripe.HeadBytes
+		dataPath.Local.SetHeadLayout(layout)
+	}
+	setHeadRegions := func(next *config.Config) {
+		layout.RegionCount = next.Stripe.HeadRegionCount
+		dataPath.Local.SetHeadLayout(layout)
+	}
 	for key, setValue := range map[string]func(*config.Config){
 		config.KeyCacheMaxAge:    func(next *config.Config) { publicServer.SetCacheMaxAge(next.HTTP.CacheMaxAge) },
+		config.KeyHeadBytes:      setHeadBytes,
+		config.KeyHeadRegions:    setHeadRegions,
 		config.KeyLogLevel:       func(next *config.Config) { process.logLevel.Set(next.Log.Level) },
 		config.KeyRepairRate:     func(next *config.Config) { dataPath.SetRepairRate(next.Repair.BytesPerSecond) },
 		config.KeyRepairDelay:    func(next *config.Config) { process.store.SetMaxStallDuration(next.Repair.Delay) },

@@ -22,7 +22,7 @@ func listSettingChanges(current, next *clustermap.Map) (changes []protocol.Setti
 			Key: protocol.KeyStripeWidth, OldValue: strconv.Itoa(oldWidth), NewValue: strconv.Itoa(newWidth),
 			Effects: []string{
 				"New placement groups take all later uploads. Stored videos keep their width and their IDs.",
-				fmt.Sprintf("A new cold video takes %.2f bytes per byte instead of %.2f, plus start shards and headers.",
+				fmt.Sprintf("A new cold video takes %.2f bytes per byte instead of %.2f, plus heads and headers.",
 					clustermap.ComputeCodeRatio(newWidth), clustermap.ComputeCodeRatio(oldWidth)),
 				fmt.Sprintf("Its rebuild reads %d disks instead of %d. Larger fast disks and a longer heat.half_life make rebuilds rarer: "+
 					"see docs/scaling.md.", clustermap.CountDataFragments(newWidth), clustermap.CountDataFragments(oldWidth)),
@@ -123,6 +123,8 @@ func listNodeValueWarnings(settings []clustermap.Setting, keys []string) (warnin
 var settingEffects = map[string]string{
 	config.KeyCacheMemoryBytes: "A smaller cache evicts its excess at once, and more reads reach the disks.",
 	config.KeyCacheMaxAge:      "A CDN keeps the responses that it has for their previous max-age.",
+	config.KeyHeadBytes:        "Each node rewrites its heads in the background. Until then, a longer prefetch is rebuilt from the stripe.",
+	config.KeyHeadRegions:      "Each node rewrites its heads in the background.",
 	config.KeyRepairDelay:      "The slots of a node that has already been silent for longer move at once.",
 	config.KeyUploadMaxBytes:   "Uploads in progress keep their limit. An S3 gateway needs 16MiB and its extent_bytes, by default 64MiB.",
 }

@@ -53,7 +53,7 @@ func (m *Map) GetDataFragmentCount(group uint32) int { return CountDataFragments
 // It leaves one machine of slack after the loss of a region plus two machines.
 func CountDataFragments(width int) int { return 2*width - 3 }
 
-// ComputeCodeRatio returns the coded bytes per video byte of a stripe of width, without start shards and headers.
+// ComputeCodeRatio returns the coded bytes per video byte of a stripe of width, without heads and headers.
 func ComputeCodeRatio(width int) float64 {
 	return float64(RegionCount*width) / float64(CountDataFragments(width))
 }

@@ -19,12 +19,11 @@ type Stripe struct {
 	Fragments [][]byte
 	// Checksums holds the CRC32C of the payload of every fragment, selected or not.
 	Checksums []uint32
-	// StartShards holds the start shard of each selected fragment that has one, and nil for the others.
-	StartShards [][]byte
+	// Heads holds the head of each selected fragment that has one after KeepHeads, and nil for the others.
+	Heads [][]byte
 
-	codec      *Codec
-	id         videoid.ID
-	chunkCount int
+	codec *Codec
+	id    videoid.ID
 }
 
 // ComputeChecksum returns the checksum that Stripe.Checksums holds for a fragment's payload.
@@ -34,32 +33,28 @@ func updateChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), data)
 }
 
-// GetStripeBytes returns the memory that StartStripe needs for the fragments in selection, and their start shards.
+// GetStripeBytes returns the memory that StartStripe needs for the fragments in selection.
 func (codec *Codec) GetStripeBytes(id videoid.ID, selection uint64) int {
-	return bits.OnesCount64(selection&(1<<codec.fragmentCount-1)) * (int(codec.GetFragmentBytes(id)) + codec.getStartShardBytes(id))
+	return bits.OnesCount64(selection&(1<<codec.fragmentCount-1)) * int(codec.GetFragmentBytes(id))
 }
 
 // StartStripe returns an empty stripe that keeps the fragments whose bits are set in selection. They overwrite
 // memory, which has GetStripeBytes.
 func (codec *Codec) StartStripe(id videoid.ID, manifest videoid.Manifest, selection uint64, memory []byte) *Stripe {
 	stripe := &Stripe{
-		Fragments:   make([][]byte, codec.fragmentCount),
-		Checksums:   make([]uint32, codec.fragmentCount),
-		StartShards: make([][]byte, codec.fragmentCount),
-		codec:       codec,
-		id:          id,
+		Fragments: make([][]byte, codec.fragmentCount),
+		Checksums: make([]uint32, codec.fragmentCount),
+		Heads:     make([][]byte, codec.fragmentCount),
+		codec:     codec,
+		id:        id,
 	}
 	manifestChecksum, fragmentBytes := ComputeChecksum(manifest), int(codec.GetFragmentBytes(id))
-	recordBytes := fragmentBytes + codec.getStartShardBytes(id)
 	for index := range stripe.Fragments {
 		if stripe.Checksums[index] = manifestChecksum; selection&(1<<index) == 0 {
 			continue
 		}
 		stripe.Fragments[index] = append(memory[:0:fragmentBytes], manifest...)
-		if _, exists := codec.FindStartShard(id, index); exists {
-			stripe.StartShards[index] = memory[fragmentBytes:recordBytes:recordBytes]
-		}
-		memory = memory[recordBytes:]
+		memory = memory[fragmentBytes:]
 	}
 	return stripe
 }
@@ -73,9 +68,7 @@ func (stripe *Stripe) AppendChunk(chunk []byte) error {
 	}
 	defer codec.workspaces.Put(space)
 	shardBytes := codec.getShardBytes(len(chunk))
-	if stripe.chunkCount++; stripe.chunkCount == 1 {
-		stripe.keepStartShards(space.shards)
-	}
+	stripe.appendToHeads(chunk)
 	// The checksums precede the proof, so that no memory error can fall between the two unnoticed.
 	for index, shard := range space.shards {
 		stripe.Checksums[index] = updateChecksum(stripe.Checksums[index], shard[:shardBytes])

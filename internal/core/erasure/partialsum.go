@@ -22,8 +22,8 @@ import (
 // errInconsistentSums reports that a source or a partial sum is wrong. It does not tell which.
 var errInconsistentSums = errors.New("the partial sums are inconsistent")
 
-// SumRange selects the output of a partial sum: for each target in ascending order, its shards of the chunks,
-// followed by its start shard if it has one and FirstChunk is 0.
+// SumRange selects the output of a partial sum: for each target in ascending order, its shards of the chunks.
+// Release 0.6.0 appends start shards, so its sums for a video with heads fail CombineSums, and that video is decoded.
 type SumRange struct {
 	ID                     videoid.ID
 	FirstChunk, ChunkCount int
@@ -61,23 +61,18 @@ func (codec *Codec) NewSummer() *Summer {
 }
 
 // getSumBytes returns the length of each partial sum of sumRange.
-func (codec *Codec) getSumBytes(sumRange SumRange) (sizeBytes int) {
-	codec.visitSumOutputs(sumRange, func(_, _, _, length int) { sizeBytes += length })
-	return sizeBytes
+func (codec *Codec) getSumBytes(sumRange SumRange) int {
+	_, rangeBytes := codec.GetShardRange(sumRange.ID, sumRange.FirstChunk, sumRange.ChunkCount)
+	return bits.OnesCount64(sumRange.Targets) * int(rangeBytes)
 }
 
-// visitSumOutputs calls visit for each part of a sum. fragment differs from target for a start shard.
-func (codec *Codec) visitSumOutputs(sumRange SumRange, visit func(target, fragment, offset, length int)) {
+// visitSumOutputs calls visit with the part of a sum that belongs to each target.
+func (codec *Codec) visitSumOutputs(sumRange SumRange, visit func(target, offset, length int)) {
 	_, rangeBytes := codec.GetShardRange(sumRange.ID, sumRange.FirstChunk, sumRange.ChunkCount)
 	offset := 0
 	for targets := sumRange.Targets; targets != 0; targets &= targets - 1 {
-		target := bits.TrailingZeros64(targets)
-		visit(target, target, offset, int(rangeBytes))
+		visit(bits.TrailingZeros64(targets), offset, int(rangeBytes))
 		offset += int(rangeBytes)
-		if source, exists := codec.FindStartShard(sumRange.ID, target); exists && sumRange.FirstChunk == 0 {
-			visit(target, source, offset, codec.getShardBytes(videoid.ChunkBytes))
-			offset += codec.getShardBytes(videoid.ChunkBytes)
-		}
 	}
 }
 
@@ -97,9 +92,9 @@ func (summer *Summer) AddTerms(partial *PartialSum, sumRange SumRange, source in
 		sizeBytes := codec.getSumBytes(sumRange)
 		partial.Sum, partial.Control = make([]byte, sizeBytes), make([]byte, sizeBytes)
 	}
-	codec.visitSumOutputs(sumRange, func(_, fragment, offset, length int) {
-		summer.field.GalMulSliceXor(matrix[0][fragment][source], shards[:length], partial.Sum[offset:offset+length])
-		summer.field.GalMulSliceXor(matrix[1][fragment][source], shards[:length], partial.Control[offset:offset+length])
+	codec.visitSumOutputs(sumRange, func(fragment, offset, length int) {
+		summer.field.GalMulSliceXor(matrix[0][fragment][source], shards, partial.Sum[offset:offset+length])
+		summer.field.GalMulSliceXor(matrix[1][fragment][source], shards, partial.Control[offset:offset+length])
 	})
 	return nil
 }
@@ -131,22 +126,15 @@ func (summer *Summer) getMatrix(sources uint64) (sumMatrix, error) {
 	return matrix, nil
 }
 
-// SummedFragment is a fragment that is assembled from partial sums.
-type SummedFragment struct{ Payload, StartShard []byte }
-
-// SummedFragments holds the fragments of the targets, by index.
-type SummedFragments map[int]SummedFragment
+// SummedFragments holds the payloads of the targets' fragments, by index.
+type SummedFragments map[int][]byte
 
 // NewSummedFragments allocates the fragments that CombineSums fills.
 func (codec *Codec) NewSummedFragments(id videoid.ID, targets uint64) SummedFragments {
 	fragments := SummedFragments{}
-	codec.visitSumOutputs(SumRange{ID: id, ChunkCount: 1, Targets: targets}, func(target, fragment, _, length int) {
-		if fragment == target {
-			fragments[target] = SummedFragment{Payload: make([]byte, codec.GetFragmentBytes(id))}
-		} else {
-			fragments[target] = SummedFragment{Payload: fragments[target].Payload, StartShard: make([]byte, length)}
-		}
-	})
+	for ; targets != 0; targets &= targets - 1 {
+		fragments[bits.TrailingZeros64(targets)] = make([]byte, codec.GetFragmentBytes(id))
+	}
 	return fragments
 }
 
@@ -165,14 +153,10 @@ func (codec *Codec) CombineSums(fragments SummedFragments, sumRange SumRange, lo
 		return fmt.Errorf("video=%s firstChunk=%d sources=%b: %w", id.GetLabel(), sumRange.FirstChunk, sumRange.Sources, errInconsistentSums)
 	}
 	payloadOffset, _ := codec.GetShardRange(id, sumRange.FirstChunk, sumRange.ChunkCount)
-	codec.visitSumOutputs(sumRange, func(target, fragment, offset, length int) {
-		if fragment != target {
-			copy(fragments[target].StartShard, local.Sum[offset:offset+length])
-			return
-		}
-		copy(fragments[target].Payload[payloadOffset:], local.Sum[offset:offset+length])
+	codec.visitSumOutputs(sumRange, func(target, offset, length int) {
+		copy(fragments[target][payloadOffset:], local.Sum[offset:offset+length])
 		if sumRange.FirstChunk == 0 {
-			copy(fragments[target].Payload[:payloadOffset], local.Manifest)
+			copy(fragments[target][:payloadOffset], local.Manifest)
 		}
 	})
 	return nil

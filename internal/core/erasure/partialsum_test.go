@@ -14,7 +14,7 @@ import (
 func TestPartialSumsRebuildFragmentsOrDetectAnyWrongByte(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		codec := NewCodec(rapid.SampledFrom([]int{3, 4, 9, 21}).Draw(t, "width"))
-		sizeBytes := rapid.SampledFrom([]int{0, videoid.ChunkBytes, minStartShardVideoBytes}).Draw(t, "baseBytes") +
+		sizeBytes := rapid.SampledFrom([]int{0, videoid.ChunkBytes, 2_000_000}).Draw(t, "baseBytes") +
 			rapid.IntRange(1, 9999).Draw(t, "extraBytes")
 		id, video := videotest.GenerateVideo(1, 0, sizeBytes)
 		stripe, manifest := encodeVideo(t, codec, id, video)
@@ -50,8 +50,7 @@ func TestPartialSumsRebuildFragmentsOrDetectAnyWrongByte(t *testing.T) {
 		}
 		fragments, inputCount, err := rebuildFragments(-1)
 		for _, target := range targets {
-			if actual := fragments[target]; err != nil || !bytes.Equal(actual.Payload, stripe.Fragments[target]) ||
-				!bytes.Equal(actual.StartShard, stripe.StartShards[target]) {
+			if actual := fragments[target]; err != nil || !bytes.Equal(actual, stripe.Fragments[target]) {
 				t.Fatalf("target=%d differs from the encoder's fragment: err=%v", target, err)
 			}
 		}

@@ -42,21 +42,27 @@ func (layout Layout) GetPrefetchBytes(id videoid.ID) int64 {
 
 // GetMaxChunkCount returns the length of the video's longest head, or 0 if it has none.
 func (layout Layout) GetMaxChunkCount(id videoid.ID) int {
-	if !HasHeads(id) {
-		return 0
+	return layout.ListChunkCounts(id.GetSizeBytes())[0]
+}
+
+// ListChunkCounts returns the lengths of the heads of a video of videoBytes, the longest first. They are 0 if it has none.
+func (layout Layout) ListChunkCounts(videoBytes int64) (chunkCounts [clustermap.RegionCount]int) {
+	if videoBytes < MinVideoBytes {
+		return chunkCounts
 	}
-	return min(int((max(layout.SizeBytes, 1)+videoid.ChunkBytes-1)/videoid.ChunkBytes), id.GetChunkCount())
+	for rank := range chunkCounts {
+		chunkCounts[rank] = 1
+		if layout.RegionCount == 0 || rank < layout.RegionCount {
+			chunkCounts[rank] = int((min(max(layout.SizeBytes, 1), videoBytes) + videoid.ChunkBytes - 1) / videoid.ChunkBytes)
+		}
+	}
+	return chunkCounts
 }
 
 // GetChunkCount returns the length of the video's head in region, or 0 if it has none. The video's hash selects the
 // regions with the longest heads, so all regions store equally much.
 func (layout Layout) GetChunkCount(id videoid.ID, region int) int {
-	chunkCount := layout.GetMaxChunkCount(id)
-	rank := (int(id.GetHash()%clustermap.RegionCount) + region) % clustermap.RegionCount
-	if layout.RegionCount > 0 && rank >= layout.RegionCount {
-		return min(chunkCount, 1)
-	}
-	return chunkCount
+	return layout.ListChunkCounts(id.GetSizeBytes())[(int(id.GetHash()%clustermap.RegionCount)+region)%clustermap.RegionCount]
 }
 
 // GetSlotChunkCount returns the length of the head that the holder of slot keeps, in a group of width, or 0.

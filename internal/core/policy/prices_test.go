@@ -13,7 +13,7 @@ func TestThresholdFollowsTheWidthOfTheVideo(t *testing.T) {
 		width        int
 		isCommitted  bool
 		expectedRate float64
-	}{{3, true, 0.07334}, {9, true, 0.04355}, {12, true, 0.04208}, {3, false, 0.05271}, {12, false, 0.03510}} {
+	}{{3, true, 0.07334}, {9, true, 0.04355}, {12, true, 0.04208}, {3, false, 0.05205}, {12, false, 0.03492}} {
 		actualRate := engine.getReleaseThreshold(Video{SizeBytes: 1, StripeWidth: testCase.width}, testCase.isCommitted)
 		if math.Abs(actualRate-testCase.expectedRate) > 2e-5 {
 			t.Errorf("%+v: actualRate=%.5f", testCase, actualRate)

@@ -94,7 +94,11 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 	response := &message.pending.Response
 	isAnswered := message.pending.Err == nil
 	if isAnswered {
-		message.view.RecordLatency(message.node, message.shardBytes, now-message.sentAt)
+		latency := now - message.sentAt
+		if message.request.IsHead { // Its seek would count as transfer time, and so delay the hedges of replicas.
+			latency -= response.DiskTime
+		}
+		message.view.RecordLatency(message.node, message.shardBytes, latency)
 		message.view.RecordDiskBacklog(message.node, response.DiskBacklog)
 	}
 	message.prefetchMachines()
@@ -164,6 +168,9 @@ func (fetch *Fetch) StartShardRead(tag int, node clustermap.NodeIndex, request *
 		added.canceler = &message.pending
 	}
 	message.request.IsPrefetch = request.IsPrefetch
+	if message.request.IsHead = request.IsHead; request.IsHead {
+		message.shardBytes = request.Ranges[0].Range.GetSizeBytes()
+	}
 	message.sendMessage(fetch.loop, options)
 }
 

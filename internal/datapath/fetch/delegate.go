@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -17,7 +17,7 @@ const (
 	// resolverLimit leaves a new read half of its time for another resolver. It is long, because that hedge crosses
 	// regions again.
 	resolverLimit = StartTimeout / 2
-	// localStartMargin is what a resolver gets for a first chunk from start shards, beyond the usual read of a shard. It
+	// localStartMargin is what a resolver gets for a first chunk from its own region, beyond the usual read of a shard. It
 	// is short, because that hedge stays in the region, and reads pages that the holders have just been asked for.
 	localStartMargin = 20 * time.Millisecond
 	// MaxCoreWait outlasts a usual wait for a core. The start of a view waits that long for a silent node whose
@@ -25,14 +25,17 @@ const (
 	MaxCoreWait = 100 * time.Millisecond
 )
 
-// IsLocalStart reports whether a client waits for chunk 0 of a video whose start shards put it in every region.
-func IsLocalStart(request *wire.ReadChunksRequest, codec *erasure.Codec) bool {
+// IsLocalStart reports whether a client waits for chunk 0 of a video whose heads or start shards put it in every region.
+func IsLocalStart(request *wire.ReadChunksRequest) bool {
 	return request.Range.First == 0 && request.Range.Count == 1 && request.Priority != wire.PriorityBackground &&
-		codec.HasStartShards(request.Range.ID)
+		head.HasHeads(request.Range.ID)
 }
 
+// isLocalStart includes the further chunks of this region's head, which a resolver reads together with chunk 0.
 func (machine *Machine) isLocalStart() bool {
-	return IsLocalStart(&machine.goal.Request, machine.codec)
+	request := &machine.goal.Request
+	return IsLocalStart(request) || request.Range.First == 0 && request.Range.Count > 1 && machine.asksDisks() &&
+		!request.IsHedge && !machine.isBackground() && request.Range.Count <= machine.getHeadChunkCount(machine.region)
 }
 
 // isHedgeLocal reports whether a second resolver would need no other region.
@@ -141,7 +144,7 @@ func (machine *Machine) prepareDelegation(index int, request *wire.ReadChunksReq
 	// A member of a tree must cache the range for its children.
 	request.CanJoinTree = request.CanJoinTree && !request.IsHedge && asked.node != machine.self &&
 		(!route.IsCommitted || machine.isRangeRepeated())
-	// Start shards would admit a refused view whatever the state of the links, so the next chunk must arrive too.
+	// A head would admit a refused view whatever the state of the links, so the next chunk must arrive too.
 	if machine.wasRefused && route.IsCommitted && machine.isLocalStart() {
 		request.Range.Count = 2
 	}

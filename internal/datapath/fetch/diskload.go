@@ -107,12 +107,12 @@ func (machine *Machine) findBusySlots(region int) (busySlots clustermap.SlotSet)
 	return busySlots
 }
 
-// deferBusyHolders moves the busy holders to the end of sources, which are those of one other region. The start of a
-// view decides for all its ranges, because each further holder costs a seek.
+// deferBusyHolders moves the busy holders to the end of sources, which are those of one other region. The first rebuild
+// of a view decides for all its ranges, because each further holder costs a seek.
 func (machine *Machine) deferBusyHolders(sources []source) {
 	chunkRange := &machine.goal.Request.Range
 	var busySlots clustermap.SlotSet
-	if chunkRange.First > 0 {
+	if chunkRange.First > machine.getMaxHeadChunkCount() {
 		busySlots = machine.driver.GetBusySlots(&chunkRange.ID)
 	} else {
 		busySlots = machine.findBusySlots(int(sources[0].region))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -19,6 +20,7 @@ type round struct {
 	codec      *erasure.Codec // That of the video's group, or nil if clusterMap lacks the group.
 	self       clustermap.NodeIndex
 	hasReplica bool
+	headLayout head.Layout
 	generation cache.Generation
 }
 
@@ -86,5 +88,6 @@ type driver interface {
 	ReleaseBytes(err error)
 
 	ReportWrongReplica(node clustermap.NodeIndex)
+	ReportWrongHead(node clustermap.NodeIndex, slot int)
 	ReportWrongShard(wrong erasure.BadShard)
 }

@@ -128,8 +128,11 @@ func (fetch *Fetch) deliverAnswer() {
 	if fetch.machine.extraShardBytes > 0 {
 		fetch.fetcher.extraShardBytes.Add(float64(fetch.machine.extraShardBytes))
 	}
+	if outcome := fetch.machine.headOutcome; outcome != headUnused && !fetch.machine.isBackground() {
+		fetch.fetcher.headReadCounts[outcome].Inc()
+	}
 	source := readtrace.SourceReplica
-	if answer.Route.IsCommitted || fetch.machine.verifiedState == stateGather {
+	if answer.Route.IsCommitted || fetch.machine.verifiedState == stateGather || fetch.machine.verifiedState == stateHead {
 		source = readtrace.SourceRebuild
 	}
 	answer.Trace.RecordSource(source)
@@ -163,7 +166,7 @@ func (fetch *Fetch) BeginRound() (round, error) {
 		return round{}, videoid.ErrDeleted
 	}
 	fetch.View = options.Network.GetView()
-	current := round{clusterMap: fetch.Map, self: fetch.Self, generation: generation}
+	current := round{clusterMap: fetch.Map, self: fetch.Self, generation: generation, headLayout: options.GetHeadLayout()}
 	current.hasReplica = !fetch.machine.asksDisks() && options.HasReplica(id)
 	if fetch.HasGroup(id.GetGroup()) {
 		current.codec = fetch.GetCodec(id.GetGroup())
@@ -245,6 +248,12 @@ func (job *verificationJob) RunOnLoop(loop *eventloop.Loop) {
 func (fetch *Fetch) ReportWrongReplica(node clustermap.NodeIndex) {
 	request := &wire.ReadChunksRequest{Range: fetch.machine.goal.Request.Range}
 	peer.Notify(fetch.View, node, wire.ReadChunks, request, fetch.machine.getDiskOptions(false))
+}
+
+// ReportWrongHead implements driver.
+func (fetch *Fetch) ReportWrongHead(node clustermap.NodeIndex, slot int) {
+	report := &wire.BadShardReport{ID: fetch.machine.goal.Request.Range.ID, Fragment: slot}
+	peer.Notify(fetch.View, node, wire.ReportBadHead, report, peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout})
 }
 
 // ReportWrongShard implements driver.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
@@ -29,9 +30,10 @@ type Options struct {
 	// HasReplica reports whether this node has a replica of the video.
 	HasReplica func(id videoid.ID) bool
 	// IsDeleted reports whether a deletion of the video has been announced recently.
-	IsDeleted  func(id videoid.ID) bool
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	IsDeleted     func(id videoid.ID) bool
+	GetHeadLayout func() head.Layout
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Fetcher starts the fetches of one node. It is safe for concurrent use.
@@ -46,6 +48,7 @@ type Fetcher struct {
 	busySlots        *lru.Cache[uint64, clustermap.SlotSet] // By the hash of the video.
 
 	extraShardBytes, shedCount prometheus.Counter
+	headReadCounts             [headOutcomeCount]prometheus.Counter
 
 	fetches, chunkCalls, shardMessages sync.Pool
 }
@@ -60,6 +63,12 @@ func NewFetcher(ctx context.Context, options Options) *Fetcher {
 	fetcher.shedCount = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused.",
 	})
+	headReads := promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "coralreel_head_reads_total", Help: "Fetches of a range that a head covers, by the source that served them.",
+	}, []string{"source"})
+	fetcher.headReadCounts = [...]prometheus.Counter{
+		headLocal: headReads.WithLabelValues("local"), headRemote: headReads.WithLabelValues("remote"), headMissed: headReads.WithLabelValues("stripe"),
+	}
 	fetcher.busySlots, _ = lru.New[uint64, clustermap.SlotSet](maxBusySlotsCount) // It fails only for a size below 1.
 	fetcher.fetches.New = func() any { return newFetch(fetcher) }
 	fetcher.chunkCalls.New = func() any { return new(chunkCall) }

@@ -57,7 +57,7 @@ func (machine *Machine) describeOperation() admission.Operation {
 		Priority: request.Priority, SizeBytes: request.Range.GetSizeBytes(), IsLocal: machine.isLocalStart(),
 		TargetLatency: computeSlowStartLatency(machine.getShardBytes(), roundTrip) + maxQueueingDelay,
 	}
-	if request.Priority == wire.PriorityNew && request.Range.Count == 1 {
+	if request.Priority == wire.PriorityNew && (request.Range.Count == 1 || operation.IsLocal) {
 		operation.FollowingBytes = max(request.Range.ID.GetSizeBytes()-int64(request.Range.GetEnd())*videoid.ChunkBytes, 0)
 	}
 	return operation
@@ -134,7 +134,7 @@ func (machine *Machine) planGather() {
 		plan.localBatchDelay, plan.remoteBatchDelay = machine.driver.OpenBatch()
 	}
 	machine.addShardSources(machine.region)
-	if machine.isLocalStart() && machine.firstShards.fragments == 0 {
+	if machine.mayHaveStartShards() && machine.firstShards.fragments == 0 {
 		machine.addStartShards()
 	} else if machine.isRefusable() && chunkRange.Count == 1 && plan.requiredCount > machine.width && !isBatched {
 		plan.spareCount = 1 // A client waits for its first chunk, so a shard is worth hiding a lost packet or a slow disk.
@@ -194,6 +194,14 @@ func (machine *Machine) addShardSources(region int) {
 	plan.latencies[region] = latency
 }
 
+// mayHaveStartShards reports whether the range is chunk 0 of a video that an older release may have given start shards.
+// Repair needs them only for a head.
+func (machine *Machine) mayHaveStartShards() bool {
+	chunkRange := &machine.goal.Request.Range
+	_, exists := machine.codec.FindStartShard(chunkRange.ID, 0)
+	return exists && chunkRange.First == 0 && chunkRange.Count == 1 && (!machine.isBackground() || machine.headOutcome == headMissed)
+}
+
 // addStartShards makes the sources so far, which are this region's, deliver their start shards too. All of them are
 // asked: their spare shards hide any one holder, and the rest of the view needs the same disk reads.
 func (machine *Machine) addStartShards() {
@@ -218,7 +226,8 @@ func (machine *Machine) requestShards(index int) {
 	}
 	request := &machine.shardRequest
 	request.Ranges = machine.shards.appendRanges(request.Ranges[:0], asked)
-	request.IsPrefetch = !machine.isBackground() && goal.FollowingChunks == 0 && goal.Range.GetEnd() == 1
+	request.IsHead = false
+	request.IsPrefetch = goal.FollowingChunks == 0 && (machine.headOutcome == headMissed || !machine.isBackground() && goal.Range.GetEnd() == 1)
 	if machine.shards.isBatched {
 		machine.driver.AddToBatch(index, asked.node, request)
 	} else {
@@ -231,6 +240,10 @@ func (machine *Machine) requestShards(index int) {
 func (machine *Machine) applyShards(
 	now time.Duration, tag int, ranges []wire.ShardRange, results []wire.ShardResult,
 ) (needsAdvance bool) {
+	if machine.state == stateHead {
+		machine.applyHead(now, tag, results)
+		return true
+	}
 	fragments, isDeleted := checkResults(ranges, results)
 	if isDeleted {
 		machine.finishFetch(now, videoid.ErrDeleted)

@@ -3,12 +3,13 @@
 // Machine decides whom to ask, when to hedge and when to retry. It does no I/O and reads no clock. Fetch drives it
 // on an event loop. A round of the machine passes through these states:
 //
-//	gateway:   locate -> delegate                   -> verify
-//	resolver:  locate -> search -> gather -> search -> verify
+//	gateway:   locate -> delegate                           -> verify
+//	resolver:  locate -> search -> head -> gather -> search -> verify
 //
 //	locate    replicas.go  asks this region's replica candidates
 //	delegate  delegate.go  asks the video's resolver
 //	search    replicas.go  asks the other regions' candidates
+//	head      head.go      asks the holders of the heads, if they cover the range
 //	gather    gather.go    asks the holders for shards
 //	verify    verify.go    decodes the shards, and checks the bytes against the ID
 //

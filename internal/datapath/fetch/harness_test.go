@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
@@ -32,7 +33,7 @@ const (
 
 	smallVideoBytes    = 8000
 	oneChunkVideoBytes = 100_000
-	largeVideoBytes    = 8 * videoid.ChunkBytes // It has start shards.
+	largeVideoBytes    = 8 * videoid.ChunkBytes // It has start shards, or else heads.
 )
 
 // testVideo is a video of group 0 with its stripe.
@@ -43,11 +44,13 @@ type testVideo struct {
 	manifest   videoid.Manifest
 	chunks     [][]byte
 	stripe     *erasure.Stripe
+	headLayout head.Layout
 }
 
 func createVideo(t *testing.T, width, sizeBytes int) *testVideo {
 	id, content := videotest.GenerateVideo(1, 0, sizeBytes)
 	video := &testVideo{clusterMap: placementtest.CreateMap(t, width, width+1), codec: erasure.NewCodec(width), id: id}
+	video.clusterMap.FormatVersion = clustermap.FormatVersion3
 	video.manifest, _ = videoid.ComputeManifest(content)
 	video.chunks = slices.Collect(slices.Chunk(content, videoid.ChunkBytes))
 	selection := uint64(1)<<(3*width) - 1
@@ -55,6 +58,14 @@ func createVideo(t *testing.T, width, sizeBytes int) *testVideo {
 	for _, chunk := range video.chunks {
 		testsupport.RequireSuccess(t, video.stripe.AppendChunk(chunk))
 	}
+	return video
+}
+
+// createVideoWithHeads returns a video of a cluster whose format allows heads.
+func createVideoWithHeads(t *testing.T, layout head.Layout) *testVideo {
+	video := createVideo(t, testWidth, largeVideoBytes)
+	video.clusterMap.FormatVersion = clustermap.FormatVersion4
+	video.headLayout = layout
 	return video
 }
 
@@ -73,17 +84,18 @@ type fakeNode struct {
 	// The delays are beyond the round trip. A call whose timeout is shorter fails.
 	diskDelay, resolutionDelay                     time.Duration
 	diskBacklog                                    time.Duration
+	lacksHead                                      bool // Its fragment has a start shard instead.
 	isWrong, isStale, isSlow, redirects, isPopular bool
 }
 
 type sentCall struct {
-	at                     time.Duration
-	slot                   int
-	node                   clustermap.NodeIndex
-	chunks                 wire.ReadChunksRequest
-	shards                 []wire.ShardRange
-	options                peer.Options
-	isAbandoned, isBatched bool
+	at                             time.Duration
+	slot                           int
+	node                           clustermap.NodeIndex
+	chunks                         wire.ReadChunksRequest
+	shards                         []wire.ShardRange
+	options                        peer.Options
+	isAbandoned, isBatched, isHead bool
 }
 
 type event struct {
@@ -260,12 +272,19 @@ func (fake *fakeDriver) answerChunks(called *fakeNode, request *wire.ReadChunksR
 func (fake *fakeDriver) StartShardRead(tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest, options peer.Options) {
 	sent := &sentCall{node: node, shards: slices.Clone(request.Ranges), options: options}
 	called := &fake.nodes[node]
+	sent.isHead = request.IsHead
 	fake.startCall(sent, called.diskDelay, func(err error) bool {
 		var response wire.ReadShardsResponse
 		defer response.Release()
 		for index := 0; err == nil && index < len(sent.shards); index++ {
 			result := wire.ShardResult{Status: called.fragment, Freshness: wire.GetFreshness(!called.isStale)}
-			if payload := fake.readShards(sent.slot, sent.shards[index]); result.Status == wire.StatusOK && len(payload) > 0 {
+			payload := fake.readShards(sent.shards[index])
+			if requested := sent.shards[index].Range; sent.isHead && result.Status == wire.StatusOK && called.lacksHead {
+				result.Status = wire.StatusNoHead
+			} else if sent.isHead && requested.Count > 0 {
+				payload = slices.Concat(fake.chunks[requested.First:requested.GetEnd()]...)
+			}
+			if result.Status == wire.StatusOK && len(payload) > 0 {
 				result.Owner = fake.copyPayload(payload, called.isWrong && sent.shards[index].Fragment == sent.slot)
 				result.Shards = result.Owner.Bytes()
 			}
@@ -280,15 +299,12 @@ func (fake *fakeDriver) AddToBatch(tag int, node clustermap.NodeIndex, request *
 	fake.calls[len(fake.calls)-1].isBatched = true
 }
 
-func (video *testVideo) readShards(slot int, requested wire.ShardRange) []byte {
+func (video *testVideo) readShards(requested wire.ShardRange) []byte {
 	if requested.Range.Count == 0 {
 		return video.manifest
 	}
-	if requested.Fragment != slot {
-		return video.stripe.StartShards[slot]
-	}
 	offset, length := video.codec.GetShardRange(video.id, requested.Range.First, requested.Range.Count)
-	return video.stripe.Fragments[slot][offset:][:length]
+	return video.stripe.Fragments[requested.Fragment][offset:][:length]
 }
 
 func (fake *fakeDriver) AbandonCalls() {
@@ -300,7 +316,7 @@ func (fake *fakeDriver) AbandonCalls() {
 func (fake *fakeDriver) BeginRound() (round, error) {
 	fake.roundCount++
 	hasReplica := fake.nodes[fake.self].replica == wire.StatusOK
-	return round{fake.clusterMap, fake.codec, fake.self, hasReplica, testGeneration}, fake.roundErr
+	return round{fake.clusterMap, fake.codec, fake.self, hasReplica, fake.headLayout, testGeneration}, fake.roundErr
 }
 
 func (fake *fakeDriver) StartInspection() {
@@ -360,6 +376,10 @@ func (fake *fakeDriver) TrySpendRetry() bool {
 }
 
 func (fake *fakeDriver) ReportWrongReplica(node clustermap.NodeIndex) {
+	fake.wrongNodes = append(fake.wrongNodes, node)
+}
+
+func (fake *fakeDriver) ReportWrongHead(node clustermap.NodeIndex, _ int) {
 	fake.wrongNodes = append(fake.wrongNodes, node)
 }
 

@@ -26,6 +26,7 @@ const (
 	stateLocate
 	stateDelegate
 	stateSearch
+	stateHead
 	stateGather
 	stateVerify
 	stateInspect // The round has failed, and waits for the inspection.
@@ -61,6 +62,7 @@ type progress struct {
 	extraShardBytes int64
 	diskTime        time.Duration // See recordDiskTime.
 	isInspecting    bool          // An inspection can outlast its round.
+	headOutcome     headOutcome
 	roundProgress
 
 	state          state
@@ -183,7 +185,7 @@ func (machine *Machine) startRound(now time.Duration) {
 	route := &machine.answer.Route
 	switch {
 	case machine.asksDisks() && (machine.goal.Request.IsCommitted || route.IsCommitted):
-		machine.enterState(now, stateGather)
+		machine.enterColdState(now)
 	case machine.asksDisks():
 		machine.scheduleInspection(now)
 		machine.enterState(now, stateLocate)
@@ -207,6 +209,7 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 	machine.state = next
 	machine.isPlanned = false
 	machine.isAwaitingGrant = false
+	isCold := next == stateHead || next == stateGather
 	switch {
 	case next == stateLocate && !machine.asksDisks() && machine.goal.Role != RoleLocator: // A locator gets no chunk.
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueReplica)
@@ -217,11 +220,11 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 	case next == stateGather && !machine.hasTicket && machine.startBacklogRefresh():
 		machine.state = stateBackoff
 		machine.retryAt = now + backlogRefreshDelay
-	case next == stateGather && !machine.hasTicket && machine.lacksDiskTime():
+	case isCold && !machine.hasTicket && machine.lacksDiskTime():
 		machine.driver.CountDiskRefusal()
 		machine.finishFetch(now, wire.ErrOverloaded)
 	// For a client, a video with replicas is new or hot, and so its search goes ahead of every rebuild.
-	case (next == stateGather || next == stateSearch && machine.isBackground()) && !machine.hasTicket:
+	case (isCold || next == stateSearch && machine.isBackground()) && !machine.hasTicket:
 		machine.hasTicket = true
 		machine.isTicketRefusable = machine.isRefusable()
 		machine.isAwaitingGrant = !machine.driver.ReserveBytes(machine.describeOperation())
@@ -280,6 +283,8 @@ func (machine *Machine) planState(now time.Duration) {
 		machine.scheduleInspection(now)
 	case stateSearch:
 		machine.planSearch()
+	case stateHead:
+		machine.planHead()
 	default:
 		machine.planGather()
 	}
@@ -293,14 +298,20 @@ func (machine *Machine) askSources(now time.Duration) (checkDelay time.Duration)
 		machine.indexes, checkDelay = machine.plan.selectSources(now, machine.driver, machine.indexes)
 	}
 	for _, index := range machine.indexes {
-		if machine.state == stateGather {
+		switch machine.state {
+		case stateGather:
 			machine.requestShards(index)
-		} else {
+		case stateHead:
+			machine.requestHead(index)
+		default:
 			machine.requestChunks(now, index)
 		}
 		machine.sentCount++
 	}
 	machine.shards.isBatched = false // A hedge leaves at once.
+	if machine.state == stateHead && machine.shouldLeaveHeads(now) {
+		return 0
+	}
 	return checkDelay
 }
 
@@ -325,6 +336,8 @@ func (machine *Machine) receiveParts(now time.Duration, index int, parts cluster
 func (machine *Machine) leaveExhaustedState(now time.Duration) {
 	hasGathered := machine.gatherErr != nil
 	switch {
+	case machine.state == stateHead:
+		machine.leaveHeads(now)
 	case machine.state == stateGather:
 		machine.endGather(now)
 	case machine.state == stateDelegate && machine.wasRefused:
@@ -339,7 +352,7 @@ func (machine *Machine) leaveExhaustedState(now time.Duration) {
 		machine.failRound(now, machine.gatherErr)
 	default:
 		machine.releaseTicket(machine.lastErr)
-		machine.enterState(now, stateGather)
+		machine.enterColdState(now)
 	}
 }
 

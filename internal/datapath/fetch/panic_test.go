@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
@@ -48,7 +49,8 @@ func startLoopbackCluster(t *testing.T, video *testVideo) *loopbackCluster {
 	returnFalse := func(videoid.ID) bool { return false }
 	cluster.fetcher = NewFetcher(t.Context(), Options{
 		Network: cluster.network, Freshness: freshness.NewTracker(), Gate: admission.NewGate(),
-		HasReplica: returnFalse, IsDeleted: returnFalse, Logger: slog.New(slog.DiscardHandler),
+		HasReplica: returnFalse, IsDeleted: returnFalse, GetHeadLayout: func() head.Layout { return video.headLayout },
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	return cluster
 }
@@ -100,7 +102,7 @@ func (cluster *loopbackCluster) handleReadShards(
 ) (*wire.ReadShardsResponse, error) {
 	response := &wire.ReadShardsResponse{}
 	for _, requested := range request.Ranges {
-		response.Results = append(response.Results, wire.ShardResult{Status: wire.StatusOK, Shards: cluster.readShards(requested.Fragment, requested)})
+		response.Results = append(response.Results, wire.ShardResult{Status: wire.StatusOK, Shards: cluster.readShards(requested)})
 	}
 	return response, nil
 }

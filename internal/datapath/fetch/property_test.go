@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -29,6 +30,7 @@ func drawNode(t *rapid.T) fakeNode {
 		health:     drawFrom(t, "health", health.Responsive, health.Responsive, health.Suspect, health.Unresponsive, health.Down),
 		diskDelay:  drawFrom(t, "diskDelay", delays...), resolutionDelay: drawFrom(t, "resolutionDelay", delays...),
 		isSlow: drawFrom(t, "isSlow", false, false, true), redirects: drawFrom(t, "redirects", false, false, true),
+		lacksHead: drawFrom(t, "lacksHead", false, false, true),
 	}
 }
 
@@ -83,6 +85,7 @@ func TestMachineSucceedsWheneverEnoughSourcesAnswer(t *testing.T) {
 	videos := []*testVideo{
 		createVideo(t, testWidth, smallVideoBytes), createVideo(t, testWidth, largeVideoBytes),
 		createVideo(t, 3, oneChunkVideoBytes), createVideo(t, 9, smallVideoBytes),
+		createVideoWithHeads(t, head.Layout{}), createVideoWithHeads(t, head.Layout{SizeBytes: 1 << 20, RegionCount: 1}),
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		var reused Machine

@@ -69,6 +69,9 @@ func (machine *Machine) verifyBytes(buffers *buffer.Pool) {
 // applyVerification follows verifyBytes.
 func (machine *Machine) applyVerification(now time.Duration) {
 	err := machine.verifyErr
+	if machine.verifiedState == stateHead {
+		machine.applyVerifiedHead(err)
+	}
 	if err == nil {
 		for _, wrong := range machine.wrongShards {
 			machine.driver.ReportWrongShard(wrong)
@@ -85,7 +88,9 @@ func (machine *Machine) applyVerification(now time.Duration) {
 	switch {
 	case machine.verifiedState != stateGather:
 		node := machine.plan.sources[machine.verifiedIndex].node
-		machine.driver.ReportWrongReplica(node)
+		if machine.verifiedState != stateHead {
+			machine.driver.ReportWrongReplica(node)
+		}
 		machine.excludedNodes = append(machine.excludedNodes, node)
 		machine.enterState(now, machine.verifiedState)
 	case errors.Is(err, videoid.ErrDigestMismatch) && machine.firstShards.fragments == 0:

@@ -46,7 +46,7 @@ func (local *Store) tryGetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	return translateEntry(entry, nil)
 }
 
-// isWholeSmallVideo also means that the video's records have no manifest and no start shard.
+// isWholeSmallVideo also means that the video's records have no manifest and no trailer.
 func isWholeSmallVideo(chunkRange *wire.ChunkRange) bool {
 	return chunkRange.First == 0 && chunkRange.Count == 1 && chunkRange.ID.GetSizeBytes() <= videoid.SmallBytes
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Network *peer.Network
 	Clock   clock.Clock
 	Logger  *slog.Logger
+	// HeadLayout applies until SetHeadLayout.
+	HeadLayout head.Layout
 	// GetDurableEpoch returns the epoch of the map that a restart would load. If it is nil, that is the installed map.
 	GetDurableEpoch func() clustermap.Epoch
 	// AreRecordsCurrent reports whether this node has every deletion of a group's records. If it is nil, they count as stale.
@@ -55,8 +57,8 @@ type Store struct {
 	// Groups tracks which groups this node may serve and vote for.
 	Groups    *GroupTable
 	Sequences *SequenceTable
-	// StartShardBacklog holds the groups in which a fragment may lack its start shard.
-	StartShardBacklog GroupSet
+	// TrailerBacklog holds the groups in which a fragment may have an outdated trailer.
+	TrailerBacklog GroupSet
 
 	replicas *replicaTable
 	uploads  *uploadTable
@@ -81,7 +83,7 @@ func Open(options Options) (*Store, error) {
 	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
 	local.tombstoneWrites = semaphore.NewWeighted(maxTombstoneWriteCount)
 	local.lostAt.Store(new(time.Now()))
-	local.headLayout.Store(&head.Layout{})
+	local.SetHeadLayout(options.HeadLayout)
 	local.retryLog.Interval = time.Minute
 	var err error
 	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network.GetView()); err != nil {
@@ -97,6 +99,8 @@ func Open(options Options) (*Store, error) {
 	peer.HandleOnLoop(options.Network, wire.ReadShards, local.dispatchShardRead)
 	peer.Handle(options.Network, wire.ReadShards, local.handleReadShards)
 	peer.Handle(options.Network, wire.ReportBadShard, local.handleBadShardReport)
+	peer.Handle(options.Network, wire.ReportBadHead, local.handleBadHeadReport)
+	peer.Handle(options.Network, wire.FindHeads, local.handleFindHeads)
 	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)
 	peer.Handle(options.Network, wire.PutCommitMarkers, local.handlePutCommitMarkers)
 	peer.Handle(options.Network, wire.PutTombstones, local.handlePutTombstones)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -167,7 +168,7 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 			codec := local.Network.GetCodec(fragment.ID.GetGroup())
 			records = append(records, blobstore.Record{
 				Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(codec.GetProfile()),
-				Payload: fragment.Payload, Trailer: codec.GetTrailerParts(fragment.ID, fragment.Index, fragment.StartShard),
+				Payload: fragment.Payload, Trailer: local.getHeadTrailer(&fragment),
 			})
 			recordIndexes = append(recordIndexes, index)
 		}
@@ -176,8 +177,8 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 		record := &records[position]
 		errs[recordIndexes[position]] = translateError(err)
 		local.DetectMisplacedRecords(blobstore.Entry{ID: record.ID, Fragments: 1 << record.Fragment})
-		if record.Trailer == nil {
-			local.DetectMissingStartShard(record.ID, int(record.Fragment))
+		if head.IsHeadSlot(record.ID, local.Network.GetView().GetWidth(record.ID.GetGroup()), int(record.Fragment)) {
+			local.DetectOutdatedTrailer(record.ID, int(record.Fragment))
 		}
 	}
 }

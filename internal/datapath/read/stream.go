@@ -70,7 +70,7 @@ func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, er
 // admitChunk returns the first chunk that a request needs, with the stream's priority and deadline.
 func (stream *stream) admitChunk(ctx context.Context, index int) (cache.Chunk, error) {
 	chunk, err := stream.getChunk(ctx, index)
-	// Start shards supply the first chunk even if the others are out of reach.
+	// A head supplies the first chunk even if the others are out of reach.
 	if err == nil && stream.route.IsStripeUnreachable {
 		if err = stream.probeChunks(ctx, index+1); err != nil {
 			chunk.Release()

@@ -62,8 +62,8 @@ func (resolver *Resolver) findResolver(
 		return previous.resolver
 	}
 	deadline := computeOwnerDeadline(previous, request)
-	// Start shards let the gateway rebuild a first chunk itself, so only the rest of its view waits for the owner.
-	if !isOwner(view, id.GetGroup()) && request.WaitTime >= minOwnerTimeout && resolver.isLocalStart(request) {
+	// A head lets the gateway fetch a first chunk itself, so only the rest of its view waits for the owner.
+	if !isOwner(view, id.GetGroup()) && request.WaitTime >= minOwnerTimeout && fetch.IsLocalStart(request) {
 		resolver.updateChoice(id, func(state *choice) { state.ownerDeadline = deadline.UnixNano() })
 		return clustermap.NoNode
 	}

@@ -3,6 +3,8 @@ package rebuild
 import (
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
@@ -65,8 +67,8 @@ func (resolver *Resolver) planReadAhead(loop *eventloop.Loop, request *wire.Read
 		return progress
 	})
 	demandEnd = request.Range.GetEnd()
-	if resolver.isLocalStart(request) {
-		return demandEnd // The next request comes within milliseconds, unless the viewer has left.
+	if fetch.IsLocalStart(request) { // The next request comes within milliseconds, unless the viewer has left.
+		return min(demandEnd+max(request.FollowingChunks, 0), resolver.getLocalChunkCount(id))
 	}
 	if request.Priority != wire.PriorityNew {
 		demandEnd = min(getRangeEnd(demandEnd-1), fetchEnd)
@@ -76,6 +78,14 @@ func (resolver *Resolver) planReadAhead(loop *eventloop.Loop, request *wire.Read
 		loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { resolver.startReadAhead(loop, goal, demandEnd, fetchEnd) }))
 	}
 	return demandEnd
+}
+
+// getLocalChunkCount returns the number of chunks that this region has of a video with heads.
+func (resolver *Resolver) getLocalChunkCount(id videoid.ID) int {
+	if view := resolver.Network.GetView(); view.AllowsFormat(clustermap.FormatVersion4) {
+		return resolver.Local.GetHeadLayout().GetChunkCount(id, view.Region)
+	}
+	return 1
 }
 
 // startReadAhead starts the flights for the chunks from first up to end, as far as the gate admits them without a wait.

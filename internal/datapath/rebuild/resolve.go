@@ -82,7 +82,7 @@ func (resolution *resolution) startFlights(loop *eventloop.Loop) {
 	case requested.Count == 0:
 		resolution.waiter.Mode = flight.ModePrivate
 	case request.IsHedge:
-		resolution.replacesResolver = !resolver.isLocalStart(request)
+		resolution.replacesResolver = !fetch.IsLocalStart(request)
 	case requested.ID.GetChunkCount() > 1:
 		resolution.demandEnd = resolver.planReadAhead(loop, request)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
@@ -59,13 +60,14 @@ type Options struct {
 // Resolver answers the read requests of gateways. It is safe for concurrent use.
 type Resolver struct {
 	Options
-	ctx         context.Context
-	flights     *flight.Table
-	buffers     buffer.Pool
-	trees       *fanOutTable
-	assignments recentTable[assignment]
-	views       recentTable[viewProgress]
-	refusals    recentTable[health.DecayingCounter]
+	ctx           context.Context
+	flights       *flight.Table
+	buffers       buffer.Pool
+	trees         *fanOutTable
+	assignments   recentTable[assignment]
+	views         recentTable[viewProgress]
+	rebuiltVideos recentTable[bool]
+	refusals      recentTable[health.DecayingCounter]
 
 	rebuildCount, redirectCount prometheus.Counter
 }
@@ -108,7 +110,17 @@ func (resolver *Resolver) DropAllRebuilt() { resolver.flights.RemoveAllVideos() 
 
 // countRebuild counts the consecutive ranges of a video once. The resolver retains them instead of caching them.
 func (resolver *Resolver) countRebuild(chunkRange wire.ChunkRange, answer *fetch.Answer) (shouldCache bool) {
-	if answer.IsRebuilt && (chunkRange.First == 0 || !resolver.flights.HasChunk(chunkRange.ID, chunkRange.First-1)) {
+	if !answer.IsRebuilt {
+		return false
+	}
+	isContinuation := chunkRange.First > 0 && resolver.flights.HasChunk(chunkRange.ID, chunkRange.First-1)
+	if head.HasHeads(chunkRange.ID) { // The previous range may be from a head, which is no rebuild.
+		resolver.rebuiltVideos.update(chunkRange.ID, time.Now(), func(wasRebuilt bool) bool {
+			isContinuation = isContinuation && wasRebuilt
+			return true
+		})
+	}
+	if !isContinuation {
 		resolver.rebuildCount.Inc()
 	}
 	return false
@@ -186,8 +198,4 @@ func (resolver *Resolver) FetchInBackground(
 		Role:    fetch.RoleResolver, HasHint: hint != clustermap.NoNode, Hint: hint,
 	})
 	return span, err
-}
-
-func (resolver *Resolver) isLocalStart(request *wire.ReadChunksRequest) bool {
-	return fetch.IsLocalStart(request, resolver.Network.GetCodec(request.Range.ID.GetGroup()))
 }

@@ -20,7 +20,7 @@ func (repairer *Repairer) SetRate(bytesPerSecond int64) {
 	repairer.limiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond/burstsPerSecond+1)))
 }
 
-// waitForBudget is the only limit on repair, handoff and start shards: BytesPerSecond, and less while
+// waitForBudget is the only limit on repair, handoff and heads: BytesPerSecond, and less while
 // the process waits for cores.
 func (repairer *Repairer) waitForBudget(ctx context.Context, videoCount int, costBytes int64) {
 	repairer.Pacer.Wait(ctx, videoCount, costBytes)

@@ -28,11 +28,8 @@ func (rebuilt rebuiltBatch) getFragment(target peer.Target) wire.Fragment {
 	if rebuilt.summed[target.Index] == nil {
 		return replicate.SelectFragments(rebuilt.ids, rebuilt.decoded)(target)
 	}
-	fragment := rebuilt.summed[target.Index][target.Slot]
-	return wire.Fragment{
-		ID: rebuilt.ids[target.Index], Index: target.Slot,
-		Checksum: erasure.ComputeChecksum(fragment.Payload), Payload: fragment.Payload, StartShard: fragment.StartShard,
-	}
+	payload := rebuilt.summed[target.Index][target.Slot]
+	return wire.Fragment{ID: rebuilt.ids[target.Index], Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload}
 }
 
 // computeFragments uses partial sums where they apply and verify, and decodes the other videos from any source.

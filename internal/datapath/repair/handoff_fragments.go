@@ -54,8 +54,8 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 	stored := handoff.Replicator.PutFragments(ctx, handoff.view, ids, func(index int) clustermap.SlotSet { return sent[index] },
 		func(target peer.Target) wire.Fragment {
 			id, payload := ids[target.Index], payloads[target.Index]
-			startShard, _ := handoff.Local.ReadStartShard(id, target.Slot) // Without it, the new holder copies it from its source.
-			return wire.Fragment{ID: id, Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload, StartShard: startShard}
+			head := handoff.Local.ReadHead(id, target.Slot)
+			return wire.Fragment{ID: id, Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload, Head: head}
 		})
 	var confirmations []peer.RecordLocations
 	if !handoff.Local.IsLeaseFresh(lease) {

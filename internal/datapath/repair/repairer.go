@@ -8,7 +8,7 @@
 // Each summary round (schedule.go, sync.go) starts a scan (scan.go), which puts the inventory buckets
 // that differ into the backlog (backlog.go). The backfill (backfill.go) takes a page of the most urgent
 // buckets, lists and assesses its missing records (assess.go), and writes them (execute.go, fragments.go).
-// While it is idle, startshards.go adds the start shards that older fragments lack.
+// While it is idle, heads.go gives older stripes their heads.
 //
 // Invariants: repair never restores a deleted video or a released replica, and deletes nothing on
 // the basis of an inventory comparison.
@@ -77,7 +77,10 @@ type Repairer struct {
 	mutex                                sync.Mutex
 	filledEnds, emptyEnds, abandonedEnds []placement.MoveEnd
 
-	repairedCount, repairedBytes, decodedCount, handedOffCount, scrubbedCount, startShardCount prometheus.Counter
+	repairedCount, repairedBytes, decodedCount, handedOffCount, scrubbedCount prometheus.Counter
+
+	backfilledHeadCount, removedStartShardCount prometheus.Counter
+	headBacklogGroupCount                       prometheus.Gauge
 }
 
 // NewRepairer returns a Repairer.
@@ -90,13 +93,18 @@ func NewRepairer(options Options) *Repairer {
 		Options: options,
 		sums:    partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
-		scrubTrigger:    wait.NewTrigger(),
-		repairedCount:   newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
-		repairedBytes:   newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
-		decodedCount:    newCounter("coralreel_repair_decodes_total", "Videos that repair decoded, because partial sums did not apply."),
-		handedOffCount:  newCounter("coralreel_handed_off_records_total", "Records that this node dropped after handing them off."),
-		startShardCount: newCounter("coralreel_backfilled_start_shards_total", "Start shards that this node added to fragments that were stored without one."),
-		scrubbedCount:   newCounter("coralreel_scrubbed_records_total", "Records that the scrubber has read."),
+		scrubTrigger:   wait.NewTrigger(),
+		repairedCount:  newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
+		repairedBytes:  newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
+		decodedCount:   newCounter("coralreel_repair_decodes_total", "Videos that repair decoded, because partial sums did not apply."),
+		handedOffCount: newCounter("coralreel_handed_off_records_total", "Records that this node dropped after handing them off."),
+
+		backfilledHeadCount:    newCounter("coralreel_backfilled_heads_total", "Heads that this node added to its stored fragments, or resized."),
+		removedStartShardCount: newCounter("coralreel_removed_start_shards_total", "Start shards that this node removed because a head replaces them."),
+		headBacklogGroupCount: promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{
+			Name: "coralreel_head_backfill_groups", Help: "Groups in the current pass of this node's backfill of heads. It is 0 once that is complete.",
+		}),
+		scrubbedCount: newCounter("coralreel_scrubbed_records_total", "Records that the scrubber has read."),
 	}
 	repairer.SetRate(options.BytesPerSecond)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_repair_queue_records", Help: "Replicas and fragments that this node lacks, including those that it cannot repair at present."},
@@ -112,7 +120,7 @@ func NewRepairer(options Options) *Repairer {
 func (repairer *Repairer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, runLoop := range []func(context.Context){
-		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runStartShardCopying,
+		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runHeadBackfill,
 		repairer.runTombstoneExpiry, repairer.runCompletenessCheck,
 	} {
 		loops.Go(func() { runLoop(ctx) })

@@ -110,7 +110,7 @@ func (repairer *Repairer) verifyEntry(entry blobstore.Entry) (err error) {
 	var keys []blobstore.Key
 	for fragment := range clustermap.SlotSet(entry.Fragments).All() {
 		keys = append(keys, localstore.GetFragmentKey(entry.ID, fragment))
-		repairer.Local.DetectMissingStartShard(entry.ID, fragment)
+		repairer.Local.DetectOutdatedTrailer(entry.ID, fragment)
 	}
 	if entry.IsCommitted {
 		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindCommitMarker})

@@ -112,7 +112,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	getFragment := SelectFragments(ids, stripes)
 	batch := replicator.newFragmentBatch(ids, getSlots, func(target peer.Target) wire.Fragment {
 		fragment := getFragment(target)
-		fragment.Owner, fragment.StartShardOwner = owner, owner
+		fragment.Owner = owner
 		return fragment
 	})
 	batch.IsSufficient = isSufficient
@@ -152,6 +152,9 @@ func (replicator *Replicator) encodeIntoMemory(ctx context.Context, task EncodeT
 		}
 		if stripe == nil {
 			stripe = replicator.Network.GetCodec(task.ID.GetGroup()).StartStripe(task.ID, span.Manifest, uint64(task.Slots), memory)
+			if replicator.Network.GetView().AllowsFormat(clustermap.FormatVersion4) {
+				stripe.KeepHeads(replicator.Local.GetHeadLayout(), span.Manifest)
+			}
 		}
 		for position := 0; err == nil && position < len(span.Chunks); position++ {
 			err = stripe.AppendChunk(span.Chunks[position])
@@ -170,7 +173,7 @@ func SelectFragments(ids []videoid.ID, stripes []*erasure.Stripe) func(peer.Targ
 		stripe, slot := stripes[target.Index], target.Slot
 		return wire.Fragment{
 			ID: ids[target.Index], Index: slot, Checksum: stripe.Checksums[slot],
-			Payload: stripe.Fragments[slot], StartShard: stripe.StartShards[slot],
+			Payload: stripe.Fragments[slot], Head: stripe.Heads[slot],
 		}
 	}
 }
@@ -180,6 +183,7 @@ func SelectFragments(ids []videoid.ID, stripes []*erasure.Stripe) func(peer.Targ
 func (replicator *Replicator) PutFragments(ctx context.Context, view peer.View, ids []videoid.ID,
 	getSlots func(index int) clustermap.SlotSet, getFragment func(peer.Target) wire.Fragment,
 ) []clustermap.SlotSet {
+	getFragment = replicator.addMissingHeads(ctx, view, ids, getSlots, getFragment)
 	return peer.CollectAcknowledgements(scatterFragments(ctx, view, replicator.newFragmentBatch(ids, getSlots, getFragment)), len(ids))
 }
 

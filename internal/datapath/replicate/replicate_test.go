@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
@@ -138,8 +139,11 @@ func TestEncoderSkipsSlowHolderOnlyIfStripeSuffices(t *testing.T) {
 	}
 }
 
-func TestEncoderStoresFragmentAndStartShardFromReusedBuffer(t *testing.T) {
+func TestEncoderStoresFragmentAndHeadFromReusedBuffer(t *testing.T) {
 	replicator, environment := newTestReplicator(t, 2_000_000)
+	for seed := uint64(0); head.GetPosition(environment.id) != 0; seed++ {
+		environment.id, environment.content = videotest.GenerateVideo(seed, 0, head.MinVideoBytes)
+	}
 	id := environment.id
 	expected, err := replicator.EncodeVideo(t.Context(), EncodeTask{ID: id, Slots: 1})
 	if err != nil {
@@ -148,8 +152,8 @@ func TestEncoderStoresFragmentAndStartShardFromReusedBuffer(t *testing.T) {
 	for range 2 {
 		encoding := requestEncoding(t, replicator, id)
 		fragment, _ := replicator.Local.ReadFragment(id, 0)
-		startShard, _ := replicator.Local.ReadStartShard(id, 0)
-		if !bytes.Equal(fragment, expected.Fragments[0]) || len(startShard) == 0 || !bytes.Equal(startShard, expected.StartShards[0]) ||
+		storedHead := replicator.Local.ReadHead(id, 0)
+		if !bytes.Equal(fragment, expected.Fragments[0]) || len(storedHead) == 0 || !bytes.Equal(storedHead, expected.Heads[0]) ||
 			encoding.Fingerprint != expected.GetFingerprint() {
 			t.Fatalf("the stored record or the fingerprint differs: encoding=%+v", encoding)
 		}

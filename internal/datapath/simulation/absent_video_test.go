@@ -24,7 +24,7 @@ func TestAbsentVideoFailsQuicklyAsMissing(t *testing.T) {
 		for _, crashedNodes := range [][]*node{nil, append(cluster.listRegionNodes(2), cluster.getHolders(2, 3)...)} {
 			cluster.crashNodes(crashedNodes...)
 			time.Sleep(5 * time.Second)
-			for _, sizeBytes := range []int{smallVideoBytes, startShardVideoBytes} {
+			for _, sizeBytes := range []int{smallVideoBytes, headVideoBytes} {
 				id, content := videotest.GenerateVideo(1, 0, sizeBytes)
 				for _, gateway := range gateways {
 					expectMissing(func() error { return cluster.getProcess(gateway).dataPath.CheckVideo(cluster.ctx, id) })

@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
@@ -56,6 +57,7 @@ type settings struct {
 	diskAccessTime    time.Duration // See hardDiskStore.
 	skipsReadyWait    bool          // The scenario starts while some holders may still be catching up.
 
+	headLayout    head.Layout
 	formatVersion clustermap.FormatVersion // Of the first map; 0 means the newest. See finalizeUpgrade.
 }
 
@@ -331,7 +333,7 @@ func (process *process) open(disk *memorystore.Store) {
 		Name:               process.name, Store: cluster.wrapStore(disk), Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
-		MaxStorageRatio: cluster.maxStorageRatio,
+		MaxStorageRatio: cluster.maxStorageRatio, HeadLayout: cluster.headLayout,
 		Clock: clock.Clock{
 			GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) },
 			AwaitResume:   func() { cluster.waitUntilRunning(process) },

@@ -121,6 +121,9 @@ func (cluster *cluster) compareWithTargetLocked(subject *video) (deviation strin
 		if actual&^optional != required && cluster.currentMap.Nodes[member.index].State != clustermap.StateRemoved {
 			return fmt.Sprintf("node=%s has records=%v, expected %v", member.name, actual, required)
 		}
+		if deviation := cluster.compareTrailerLocked(member, subject); deviation != "" && required != 0 {
+			return deviation
+		}
 	}
 	return ""
 }

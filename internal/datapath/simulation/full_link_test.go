@@ -14,10 +14,10 @@ import (
 
 // These scenarios check what may use a full link between regions, and what may not.
 
-func TestRefusedStartIsNotAdmittedByStartShards(t *testing.T) {
+func TestRefusedStartIsNotAdmittedByHead(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
-		backlog, cold := cluster.createColdVideoOfSize(150*videoid.ChunkBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
+		backlog, cold := cluster.createColdVideoOfSize(150*videoid.ChunkBytes), cluster.createColdVideoOfSize(headVideoBytes)
 		resolver := cluster.getHolder(3)
 		cluster.limitLinks(64 << 10)
 		defer cluster.limitLinks(0)
@@ -50,7 +50,7 @@ func TestConfirmationOfAColdVideoTransfersNoChunk(t *testing.T) {
 
 func TestPartInAnotherNodesCacheConfirmsNothing(t *testing.T) {
 	simulateCachingGateways(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
+		cold := cluster.createColdVideoOfSize(headVideoBytes)
 		for _, gateway := range cluster.getHolders(0, 1, 2, 0, 1, 2) {
 			_, err := cluster.readSlice(gateway, cold, 0, sliceChunks)
 			cluster.requireSuccess(err)

@@ -110,7 +110,7 @@ func TestSaturatedHardDisksRefuseTheExcessAtOnce(t *testing.T) {
 	runSimulation(t, hardDisks, func(cluster *cluster) {
 		videos := make([]*video, videoCount)
 		for index := range videos {
-			uploaded, err := cluster.uploadVideo(cluster.getHolder(0), uint64(index), startShardVideoBytes)
+			uploaded, err := cluster.uploadVideo(cluster.getHolder(0), uint64(index), headVideoBytes)
 			cluster.requireSuccess(err)
 			cluster.requireSuccess(cluster.demoteVideo(cluster.getHolder(0), uploaded))
 			videos[index] = uploaded

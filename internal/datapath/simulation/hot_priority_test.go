@@ -17,7 +17,7 @@ const budgetChunkCount = 300
 func TestPopularColdVideoPassesQueuedColdReads(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
-		backlog, viral := cluster.createColdVideoOfSize(budgetChunkCount*videoid.ChunkBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
+		backlog, viral := cluster.createColdVideoOfSize(budgetChunkCount*videoid.ChunkBytes), cluster.createColdVideoOfSize(headVideoBytes)
 		gateway := cluster.getSpareNode(0)
 		// The smaller backlog fills only the resolver's window.
 		for _, backlogCount := range []int{budgetChunkCount, budgetChunkCount / 2} {

@@ -29,7 +29,7 @@ func (cluster *cluster) repairFirstFragment(prepare func(subject *video)) float6
 	if len(cluster.listRunningNodes()) < len(cluster.listNodes()) {
 		cluster.finishScenario()
 	}
-	cluster.requireStartShards(subject)
+	cluster.requireHeads(subject)
 	return float64(crossRegionBytes) / float64(len(expected))
 }
 

@@ -26,7 +26,7 @@ func (cluster *cluster) expectConfirmation(description string, gateway *node, id
 func TestOnlyAReadableVideoIsConfirmed(t *testing.T) {
 	simulateCachingGateways(t, func(cluster *cluster) {
 		gateway := cluster.getSpareNode(0)
-		for _, sizeBytes := range []int{smallVideoBytes, startShardVideoBytes} {
+		for _, sizeBytes := range []int{smallVideoBytes, headVideoBytes} {
 			hot, err := cluster.uploadVideo(gateway, 2, sizeBytes)
 			cluster.requireSuccess(err)
 			cold := cluster.createColdVideoOfSize(sizeBytes)

@@ -12,7 +12,7 @@ import (
 func TestLateCandidateCausesNoSecondRebuild(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
+		cold := cluster.createColdVideoOfSize(headVideoBytes)
 		isRebuiltBy := func(gateway *node) bool {
 			return len(cluster.recordSteps(func(current step) bool { return isResponse(current, wire.ReadShards, gateway) }, func() {
 				_, err := cluster.readSlice(gateway, cold, 1, 2)
@@ -34,7 +34,7 @@ func TestBurstWithLateCandidatesHasOneResolver(t *testing.T) {
 	t.Parallel()
 	for _, lateSlots := range [][]int{{0}, {0, 1}} {
 		simulateWideStripe(t, func(cluster *cluster) {
-			cold := cluster.createColdVideoOfSize(startShardVideoBytes)
+			cold := cluster.createColdVideoOfSize(headVideoBytes)
 			isShard := func(current step) bool { return isResponse(current, wire.ReadShards, current.process.node) }
 			resolvers := map[string]bool{}
 			for _, record := range cluster.recordSteps(isShard, func() {

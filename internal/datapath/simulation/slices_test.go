@@ -105,9 +105,9 @@ func TestViewCostsTheSameAtAnyPaceAndInSlices(t *testing.T) {
 	})
 }
 
-func TestPrefetchAsksEachLocalHolderOnceAndIsCachedOnItsSecondRead(t *testing.T) {
+func TestPrefetchAsksOneLocalHolderAndIsCachedOnItsSecondRead(t *testing.T) {
 	simulateCachingGateways(t, func(cluster *cluster) {
-		cold, gateway := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getSpareNode(0)
+		cold, gateway := cluster.createColdVideoOfSize(headVideoBytes), cluster.getSpareNode(0)
 		for _, expectsCached := range []bool{false, true} {
 			time.Sleep(3 * rebuild.RetentionPeriod)
 			requests := cluster.recordSteps(func(current step) bool { return isRequest(current, wire.ReadShards) }, func() {
@@ -116,7 +116,7 @@ func TestPrefetchAsksEachLocalHolderOnceAndIsCachedOnItsSecondRead(t *testing.T)
 				time.Sleep(time.Second)
 			})
 			isRemote := slices.ContainsFunc(requests, func(request stepRecord) bool { return request.node.region != 0 })
-			if isCached := cluster.isCached(gateway, cold); len(requests) != cluster.width || isRemote || isCached != expectsCached {
+			if isCached := cluster.isCached(gateway, cold); len(requests) != 1 || isRemote || isCached != expectsCached {
 				t.Errorf("requestCount=%d isRemote=%t isCached=%t", len(requests), isRemote, isCached)
 			}
 		}
@@ -157,7 +157,7 @@ func TestVideoThatBecomesHotDuringAnOverloadIsAdmitted(t *testing.T) {
 	t.Parallel()
 	const chunkCount = 48
 	simulateWideStripe(t, func(cluster *cluster) {
-		backlog, rising := cluster.createColdVideoOfSize(chunkCount*videoid.ChunkBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
+		backlog, rising := cluster.createColdVideoOfSize(chunkCount*videoid.ChunkBytes), cluster.createColdVideoOfSize(headVideoBytes)
 		gateway := cluster.getSpareNode(0)
 		cluster.delaySteps(1500*time.Millisecond, func(current step) bool { return isRequest(current, wire.ReadShards) })
 		for index := 1; index < 20; index += 2 { // The window shrinks to one operation.
@@ -211,7 +211,7 @@ func TestIsolatedRegionRefusesEveryColdReadInTime(t *testing.T) {
 	t.Parallel()
 	for first, isolationTime := range map[int]time.Duration{0: time.Minute, sliceChunks: 0} {
 		simulateWideStripe(t, func(cluster *cluster) {
-			cold, gateway := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getSpareNode(0)
+			cold, gateway := cluster.createColdVideoOfSize(headVideoBytes), cluster.getSpareNode(0)
 			cluster.crashNodes(gateway)
 			defer cluster.isolateRegion(0)()
 			time.Sleep(isolationTime)
@@ -255,9 +255,9 @@ func TestSlowDiskDelaysNoHotRead(t *testing.T) {
 func TestCanceledReadsHarmNoOtherRead(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
-		hot, err := cluster.uploadVideo(cluster.getSpareNode(0), 2, startShardVideoBytes)
+		hot, err := cluster.uploadVideo(cluster.getSpareNode(0), 2, headVideoBytes)
 		cluster.requireSuccess(err)
-		subjects := []*video{hot, cluster.createColdVideo(), cluster.createColdVideoOfSize(startShardVideoBytes)}
+		subjects := []*video{hot, cluster.createColdVideo(), cluster.createColdVideoOfSize(headVideoBytes)}
 		gateways := cluster.listRegionNodes(0)
 		for timeout := localRoundTrip / 2; timeout < 2*crossRegionRoundTrip; timeout *= 3 {
 			var clients sync.WaitGroup

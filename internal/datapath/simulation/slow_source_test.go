@@ -33,7 +33,7 @@ func TestReadGoesFromSlowReplicasToAnotherRegion(t *testing.T) {
 func TestColdStartWithPausedResolver(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
-		cold, resolver := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getHolder(3)
+		cold, resolver := cluster.createColdVideoOfSize(headVideoBytes), cluster.getHolder(3)
 		_, err := cluster.readSlice(resolver, cold, 0, 1)
 		cluster.requireSuccess(err)
 		defer cluster.pauseNode(resolver)()
@@ -67,7 +67,7 @@ func TestLaterSliceOutlastsTheFetchThatItWaitedFor(t *testing.T) {
 	t.Parallel()
 	for _, losesResolver := range []bool{true, false} {
 		simulateWideStripe(t, func(cluster *cluster) {
-			cold, resolver, gateway := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getHolder(3), cluster.getHolder(4)
+			cold, resolver, gateway := cluster.createColdVideoOfSize(headVideoBytes), cluster.getHolder(3), cluster.getHolder(4)
 			_, err := cluster.readSlice(resolver, cold, 0, 1)
 			cluster.requireSuccess(err)
 			cluster.limitLinks(32 << 10)

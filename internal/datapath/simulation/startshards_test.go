@@ -1,75 +1,55 @@
 package simulation
 
 import (
-	"bytes"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
-	"github.com/coralreel/coralreel/internal/datapath/rebuild"
-	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// These scenarios check that a cold video's first chunk comes from the reader's own region.
+// These scenarios have the stripes of release 0.6.0, whose start shards the backfill replaces with heads.
 
-const startShardVideoBytes = 8 * videoid.ChunkBytes
-
-// measureStart returns the time that the first chunk takes through a gateway of region, past every cache.
-func (cluster *cluster) measureStart(region int, subject *video) time.Duration {
-	cluster.t.Helper()
-	time.Sleep(2 * rebuild.RetentionPeriod)
-	startedAt := time.Now()
-	_, err := cluster.readChunks(cluster.getHolder(region*cluster.width), subject, 1)
-	cluster.requireSuccess(err)
-	return time.Since(startedAt)
+// simulateStartShards runs scenario before the upgrade from release 0.6.0 is finalized, with a stripe of that release.
+func simulateStartShards(t *testing.T, scenario func(cluster *cluster, cold *video)) {
+	t.Helper()
+	settings := getWideStripeSettings()
+	settings.formatVersion = clustermap.FormatVersion3
+	runSimulation(t, settings, func(cluster *cluster) { scenario(cluster, cluster.createVideoWithStartShards()) })
 }
 
-func (cluster *cluster) requireLocalStart(region int, subject *video) {
-	cluster.t.Helper()
-	if latency := cluster.measureStart(region, subject); latency >= crossRegionRoundTrip/2 {
-		cluster.t.Errorf("region=%d: latency=%v", region, latency)
-	}
-}
-
-func (cluster *cluster) getLocalStore(slot int) *localstore.Store {
-	return cluster.getProcess(cluster.getHolder(slot)).dataPath.Local
-}
-
-// requireStartShards compares each start shard with the first shard of its source fragment.
-func (cluster *cluster) requireStartShards(subject *video) {
-	cluster.t.Helper()
+func (cluster *cluster) createVideoWithStartShards() *video {
+	cold := cluster.createColdVideoOfSize(headVideoBytes)
 	for slot := range cluster.getMap().GetAllSlots(0).All() {
-		local := cluster.getLocalStore(slot)
-		if source, exists := local.Network.GetCodec(0).FindStartShard(subject.id, slot); exists {
-			part := wire.ShardRange{Range: wire.ChunkRange{ID: subject.id, Count: 1}, Fragment: source}
-			expected, _, err := cluster.getLocalStore(source).ReadShards(part, localstore.DiskAccess{})
-			cluster.requireSuccess(err)
-			if actual, err := local.ReadStartShard(subject.id, slot); err != nil || !bytes.Equal(actual, expected) {
-				cluster.t.Errorf("slot=%d has no correct start shard: %v", slot, err)
-			}
+		if trailer, err := readTrailer(cluster.getHolder(slot), cold, cluster.width, slot); err != nil || len(trailer) > 0 {
+			cluster.fail(cold, "slot=%d has a trailer that release 0.6.0 cannot read: trailerBytes=%d err=%v", slot, len(trailer), err)
+		}
+		if startShard := cluster.computeStartShard(slot, cold); startShard != nil {
+			cluster.overwriteTrailer(slot, cold, erasure.TrailerStartShard.GetParts(startShard)...)
 		}
 	}
+	return cold
 }
 
-// overwriteStartShard rewrites a fragment record behind its node's back. A nil startShard leaves it as
-// release 0.1.0 stores it.
-func (cluster *cluster) overwriteStartShard(slot int, subject *video, startShard []byte) {
-	local := cluster.getLocalStore(slot)
-	payload, err := local.ReadFragment(subject.id, slot)
+// computeStartShard returns nil for a slot without one.
+func (cluster *cluster) computeStartShard(slot int, subject *video) []byte {
+	if slot%cluster.width == cluster.width-1 {
+		return nil
+	}
+	source := (slot + cluster.width) % (clustermap.RegionCount * cluster.width)
+	part := wire.ShardRange{Range: wire.ChunkRange{ID: subject.id, Count: 1}, Fragment: source}
+	startShard, _, err := cluster.getLocalStore(source).ReadShards(part, localstore.DiskAccess{})
 	cluster.requireSuccess(err)
-	cluster.requireSuccess(local.Blobs.Put([]blobstore.Record{{
-		Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Network.GetCodec(0).GetProfile()),
-		Payload: payload, Trailer: local.Network.GetCodec(0).GetTrailerParts(subject.id, slot, startShard),
-	}})[0])
+	return append([]byte(nil), startShard...)
 }
 
 func TestColdStartStaysLocalWithAnyHolderStalled(t *testing.T) {
 	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
+	simulateStartShards(t, func(cluster *cluster, cold *video) {
 		for slot := range cluster.getMap().GetAllSlots(0).All() {
 			stalled := cluster.getHolder(slot)
 			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
@@ -83,8 +63,8 @@ func TestColdStartStaysLocalWithAnyHolderStalled(t *testing.T) {
 
 func TestColdStartUsesAnotherRegionWithTwoHoldersStalled(t *testing.T) {
 	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold, stalled := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getHolders(2, 3)
+	simulateStartShards(t, func(cluster *cluster, cold *video) {
+		stalled := cluster.getHolders(2, 3)
 		cluster.crashNodes(stalled[0])
 		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled[1]) })
 		if latency := cluster.measureStart(0, cold); latency > 2*crossRegionRoundTrip {
@@ -93,45 +73,34 @@ func TestColdStartUsesAnotherRegionWithTwoHoldersStalled(t *testing.T) {
 	})
 }
 
-func TestRepairAndHandoffKeepStartShards(t *testing.T) {
+func TestNoTrailerChangesBeforeUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
-		// The sources of the affected start shards serve nothing, so no backfill can make up for a lost one.
-		sources := cluster.getHolders(8, 1, 12)
-		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards, sources...) })
-		cluster.wipeNodes(cluster.getHolder(3))
-		cluster.corruptRecords(cluster.getHolder(11), cold, fragmentRecords)
-		cluster.drainNodes(cluster.getHolder(7))
-		cluster.restoreNodes()
-		cluster.waitForConvergence(0)
-		cluster.requireStartShards(cold)
+	simulateStartShards(t, func(cluster *cluster, cold *video) {
+		cluster.checkQuiescence(func() { time.Sleep(2 * scrubInterval) })
+		slot := cluster.getHeadSlot(0, cold)
+		cluster.wipeNodes(cluster.getHolder(slot))
+		cluster.finishScenario()
+		if cluster.getLocalStore(slot).ReadHead(cold.id, slot) != nil {
+			t.Error("repair has written a head")
+		}
 	})
 }
 
-func TestFragmentsOfOldReleaseGainStartShards(t *testing.T) {
+func TestStartShardsStayUntilTheirRegionHasTheHead(t *testing.T) {
 	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold, deleted := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
-		failing := cluster.getHolder(13)
-		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards, failing) })
-		for slot := range cluster.getMap().GetAllSlots(0).All() {
-			cluster.overwriteStartShard(slot, cold, nil)
-			cluster.overwriteStartShard(slot, deleted, nil)
+	simulateStartShards(t, func(cluster *cluster, cold *video) {
+		deleted := cluster.createVideoWithStartShards()
+		failing := cluster.getHolder(cluster.getHeadSlot(0, cold))
+		cluster.failSteps(func(current step) bool { return current.write != nil && current.process.node == failing })
+		cluster.finalizeUpgrade()
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), deleted))
+		time.Sleep(2 * scrubInterval)
+		heal := cluster.isolateRegion(0)
+		if latency, _ := cluster.measurePrefetch(cluster.getSpareNode(0), cold, 1); latency >= crossRegionRoundTrip/2 {
+			t.Errorf("from start shards: latency=%v", latency)
 		}
-		startedAt := time.Now()
-		_, err := cluster.readChunks(cluster.getHolder(0), cold, 1)
-		if latency := time.Since(startedAt); err != nil || latency < crossRegionRoundTrip || latency > crossRegionRoundTrip*5/2 {
-			t.Errorf("without start shards: latency=%v err=%v", latency, err)
-		}
-		cluster.requireSuccess(cluster.deleteVideo(cluster.getHolder(0), deleted))
-		time.Sleep(scrubInterval)
-		if !cluster.getLocalStore(8).IsStartShardMissing(cold.id, 8) {
-			t.Error("slot=8 has a start shard, although its source fails every read")
-		}
+		heal()
 		cluster.finishScenario()
-		time.Sleep(time.Minute)
-		cluster.requireStartShards(cold)
 		for region := range clustermap.RegionCount {
 			cluster.requireLocalStart(region, cold)
 		}
@@ -139,14 +108,40 @@ func TestFragmentsOfOldReleaseGainStartShards(t *testing.T) {
 	})
 }
 
-func TestWrongStartShardIsReplacedAndCostsNoFragment(t *testing.T) {
+func TestBackfillOfHeadsSurvivesCrashAtAnyWrite(t *testing.T) {
+	// A write has a step before it and one after it. The first three write heads, and the others remove start shards.
+	for _, crashIndex := range []int32{1, 2, 5, 6, 7, 8, 15, 24} {
+		t.Run(fmt.Sprint(crashIndex), func(t *testing.T) {
+			t.Parallel()
+			simulateStartShards(t, func(cluster *cluster, _ *video) {
+				var stepCount atomic.Int32
+				cluster.setInterceptor(func(current step) error {
+					if current.write != nil && stepCount.Add(1) == crashIndex {
+						cluster.crashNodes(current.process.node)
+						return errInjected
+					}
+					return nil
+				})
+				cluster.finalizeUpgrade()
+				time.Sleep(scrubInterval)
+				if stepCount.Load() < crashIndex {
+					t.Errorf("stepCount=%d, so no node has crashed", stepCount.Load())
+				}
+				cluster.finishScenario()
+				if repairedCount := cluster.sumCounter("coralreel_repaired_records_total"); repairedCount != 0 {
+					t.Errorf("repairedCount=%v, expected no loss of a fragment", repairedCount)
+				}
+			})
+		})
+	}
+}
+
+func TestWrongStartShardIsRemovedAndCostsNoFragment(t *testing.T) {
 	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
-		startShard, err := cluster.getLocalStore(1).ReadStartShard(cold.id, 1)
-		cluster.requireSuccess(err)
+	simulateStartShards(t, func(cluster *cluster, cold *video) {
+		startShard := cluster.computeStartShard(1, cold)
 		startShard[0]++
-		cluster.overwriteStartShard(1, cold, startShard)
+		cluster.overwriteTrailer(1, cold, erasure.TrailerStartShard.GetParts(startShard)...)
 		// Every remaining local shard is needed, and no repair can hide the loss of a fragment.
 		cluster.crashNodes(cluster.getHolder(2))
 		cluster.failSteps(func(current step) bool { return current.write != nil })
@@ -156,33 +151,8 @@ func TestWrongStartShardIsReplacedAndCostsNoFragment(t *testing.T) {
 		cluster.setInterceptor(nil)
 		cluster.measureStart(0, cold)
 		cluster.finishScenario()
-		time.Sleep(time.Minute)
-		cluster.requireStartShards(cold)
-	})
-}
-
-func TestRestOfColdVideoIsKnownToBeOutOfReach(t *testing.T) {
-	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
-		hot, err := cluster.uploadVideo(cluster.getSpareNode(0), 2, startShardVideoBytes)
-		cluster.requireSuccess(err)
-		gateway := cluster.getProcess(cluster.getHolder(0))
-		checkRest := func(subject *video) error { return gateway.dataPath.AdmitRange(gateway.ctx, subject.id, 0, 7) }
-		cluster.requireSuccess(checkRest(cold))
-		defer cluster.isolateRegion(0)()
-		time.Sleep(time.Minute)
-		if checkRest(cold) == nil {
-			t.Error("the rest of the cold video counts as reachable")
-		}
-		cluster.requireSuccess(checkRest(hot))
-		if readCount, err := cluster.readChunks(gateway.node, cold, 1); readCount > 0 || err == nil {
-			t.Errorf("a whole read got readCount=%d chunks, expected a refusal", readCount)
-		}
-		time.Sleep(2 * rebuild.RetentionPeriod)
-		startedAt := time.Now()
-		if _, err := cluster.readSlice(gateway.node, cold, 0, 1); err != nil || time.Since(startedAt) >= crossRegionRoundTrip/2 {
-			t.Errorf("a prefetch took latency=%v: %v", time.Since(startedAt), err)
+		if trailer, err := readTrailer(cluster.getHolder(1), cold, cluster.width, 1); err != nil || len(trailer) > 0 {
+			t.Errorf("trailerBytes=%d err=%v", len(trailer), err)
 		}
 	})
 }

@@ -9,7 +9,7 @@ func TestRequestDoesNotWaitForSuspectResolver(t *testing.T) {
 	t.Parallel()
 	for chunkIndex, maxLatency := range map[int]time.Duration{0: crossRegionRoundTrip / 2, 4: 3 * crossRegionRoundTrip / 2} {
 		simulateWideStripe(t, func(cluster *cluster) {
-			cold, resolver, gateway := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getSpareNode(0), cluster.getHolder(4)
+			cold, resolver, gateway := cluster.createColdVideoOfSize(headVideoBytes), cluster.getSpareNode(0), cluster.getHolder(4)
 			_, err := cluster.readSlice(resolver, cold, 0, 1)
 			cluster.requireSuccess(err)
 			defer cluster.pauseNode(resolver)()

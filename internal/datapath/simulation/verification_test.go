@@ -10,7 +10,7 @@ import (
 
 func TestVerificationOfColdVideoTransfersNoShard(t *testing.T) {
 	simulateWideStripe(t, func(cluster *cluster) {
-		cold, gateway := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getSpareNode(0)
+		cold, gateway := cluster.createColdVideoOfSize(headVideoBytes), cluster.getSpareNode(0)
 		cluster.limitLinks(32 << 10)
 		defer cluster.limitLinks(0)
 		startedAt := time.Now()

@@ -54,7 +54,7 @@ func TestMixedWidthSeeds(t *testing.T) {
 	}, []string{"raised width", "slot moves", "old disk", "rebuilt region", "wiped region", "demotion succeeded"})
 }
 
-// uploadAndDemote stores videos of one chunk, and with start shards, and leaves every third one hot.
+// uploadAndDemote stores videos of one chunk, and with heads, and leaves every third one hot.
 func (cluster *cluster) uploadAndDemote(firstSeed uint64, videoCount int) (videos []*video) {
 	for index := range videoCount {
 		gateway, sizeBytes := cluster.listNodes()[index], smallVideoBytes

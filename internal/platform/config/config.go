@@ -106,8 +106,12 @@ type Delete struct{ EraseWithin time.Duration }
 // Upload configures the limits of an upload.
 type Upload struct{ MaxBytes int64 }
 
-// Stripe configures the erasure code of a new cluster.
+// Stripe configures the heads of cold videos, and the erasure code of a new cluster.
 type Stripe struct {
+	HeadBytes int64
+	// HeadRegionCount is the number of regions whose head has HeadBytes. The other heads have the minimum length.
+	HeadRegionCount int
+
 	Width int
 	// IsWidthSet is false while Width is only the default, which says nothing about an existing cluster.
 	IsWidthSet bool
@@ -125,7 +129,7 @@ func Default() Config {
 		Scrub:  Scrub{Interval: 14 * 24 * time.Hour},
 		Delete: Delete{EraseWithin: 24 * time.Hour},
 		Upload: Upload{MaxBytes: 256 << 20},
-		Stripe: Stripe{Width: 9},
+		Stripe: Stripe{Width: 9, HeadBytes: minHeadBytes, HeadRegionCount: regionCount},
 		Log:    Log{Level: slog.LevelInfo},
 	}
 }

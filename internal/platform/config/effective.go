@@ -31,13 +31,16 @@ const (
 	KeyRepairRate       = "repair.bytes_per_second"
 	KeyRepairDelay      = "repair.delay"
 	KeyScrubInterval    = "scrub.interval"
+	KeyHeadBytes        = "stripe.head_bytes"
+	KeyHeadRegions      = "stripe.head_regions"
 	KeyUploadMaxBytes   = "upload.max_bytes"
 )
 
 // ListLiveKeys returns the live keys in ascending order.
 func ListLiveKeys() []string {
 	return []string{
-		KeyCacheMemoryBytes, KeyCacheMaxAge, KeyDrainPeriod, KeyLogLevel, KeyRepairRate, KeyRepairDelay, KeyScrubInterval, KeyUploadMaxBytes,
+		KeyCacheMemoryBytes, KeyCacheMaxAge, KeyDrainPeriod, KeyLogLevel, KeyRepairRate, KeyRepairDelay, KeyScrubInterval,
+		KeyHeadBytes, KeyHeadRegions, KeyUploadMaxBytes,
 	}
 }
 

@@ -50,6 +50,8 @@ func (c *Config) getFields() map[string]field {
 		KeyScrubInterval:                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
 		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		KeyUploadMaxBytes:                   bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),
+		KeyHeadBytes:                        bindField(&c.Stripe.HeadBytes, newSizeParser(minHeadBytes, maxHeadBytes)),
+		KeyHeadRegions:                      bindField(&c.Stripe.HeadRegionCount, newIntegerParser(1, regionCount)),
 		"stripe.width":                      c.Stripe.bindWidth(),
 		KeyLogLevel:                         bindField(&c.Log.Level, parseLogLevel),
 	}

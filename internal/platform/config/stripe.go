@@ -6,6 +6,13 @@ import (
 	"strconv"
 )
 
+// A head has at least one chunk, and at most those of one message between nodes.
+const (
+	minHeadBytes = 256 << 10
+	maxHeadBytes = 4 << 20
+	regionCount  = 3
+)
+
 // bindWidth returns the field of stripe.width.
 func (stripe *Stripe) bindWidth() field {
 	return bindField(&stripe.Width, func(text string) (int, error) {

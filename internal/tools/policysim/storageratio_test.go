@@ -20,7 +20,7 @@ func newColdTrace(reads ...Read) *Trace {
 }
 
 func TestPoliciesReachTheStorageRatio(t *testing.T) {
-	const expectedRatio = 1.9
+	const expectedRatio = 1.95
 	trace := generateTestTrace(t, 11, 150_000, 2*time.Hour)
 	previousRebuildShare := 1.0
 	for _, width := range []int{9, 12} {
@@ -42,11 +42,11 @@ func TestPoliciesReachTheStorageRatio(t *testing.T) {
 }
 
 func TestUnreachableRatioNamesAnAcceptedMinimum(t *testing.T) {
-	_, err := Simulate(t.Context(), newColdTrace(), Options{StorageRatio: 1.858})
-	if !errors.Is(err, ErrUnreachableRatio) || !strings.Contains(err.Error(), "minimum of 1.859") {
+	_, err := Simulate(t.Context(), newColdTrace(), Options{StorageRatio: 1.904})
+	if !errors.Is(err, ErrUnreachableRatio) || !strings.Contains(err.Error(), "minimum of 1.905") {
 		t.Errorf("error=%v", err)
 	}
-	simulateTrace(t, newColdTrace(), Options{StorageRatio: 1.859})
+	simulateTrace(t, newColdTrace(), Options{StorageRatio: 1.905})
 }
 
 func TestReportNamesAMissedRatio(t *testing.T) {

@@ -3,6 +3,7 @@ package policysim
 import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -26,7 +27,7 @@ func newStripeModel(width int) stripeModel {
 // computeStoredBytes returns the bytes of a video's fragment records and commit markers. It omits the indexes.
 func (stripe stripeModel) computeStoredBytes(videoBytes int64) int64 {
 	const commitMarkerCount = RegionCount * clustermap.CandidateCount
-	return stripe.codec.ComputeStripeBytes(videoBytes, computeRecordBytes) + commitMarkerCount*computeRecordBytes(0)
+	return stripe.codec.ComputeStripeBytes(videoBytes, head.Layout{}, computeRecordBytes) + commitMarkerCount*computeRecordBytes(0)
 }
 
 func computeRecordBytes(payloadBytes int64) int64 {

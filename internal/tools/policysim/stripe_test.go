@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
@@ -36,10 +37,7 @@ func TestStripeBytesEqualThoseOfDiskStore(t *testing.T) {
 		codec := erasure.NewCodec(testCase.width)
 		var fragments []blobstore.Record
 		for index := range RegionCount * testCase.width {
-			payloadBytes, trailerBytes := codec.GetTrailerRange(id)
-			if _, hasStartShard := codec.FindStartShard(id, index); hasStartShard {
-				payloadBytes += trailerBytes
-			}
+			payloadBytes := codec.GetRecordBytes(id, head.Layout{}.GetSlotChunkCount(id, testCase.width, index))
 			key := blobstore.Key{ID: id, Kind: blobstore.KindFragment, Fragment: uint8(index)}
 			fragments = append(fragments, blobstore.Record{Key: key, Payload: make([]byte, payloadBytes)})
 		}

@@ -141,6 +141,8 @@ type ReadShardsRequest struct {
 	IsPrefetch bool // The client's range ends inside the first chunk.
 	WantsTrace bool
 	Priority   Priority
+	// IsHead asks for a head. Ranges then has two elements, for its chunks and for its manifest. It needs format version 4.
+	IsHead bool
 }
 
 // ShardResult carries the shards of one ShardRange.
@@ -162,7 +164,7 @@ type ReadShardsResponse struct {
 	DiskTime time.Duration
 }
 
-// BadShardReport tells a holder what one of its shards must hash to.
+// BadShardReport tells a holder what one of its shards must hash to. The report of a head has only ID and Fragment.
 type BadShardReport struct {
 	ID              videoid.ID
 	Fragment, Chunk int
@@ -259,14 +261,15 @@ type RestoreRequest struct {
 
 // Fragment is the payload of one fragment.
 type Fragment struct {
-	ID         videoid.ID
-	Index      int
-	Checksum   uint32
-	Payload    []byte `msg:",zerocopy,limit=536870912"`
-	StartShard []byte `msg:",zerocopy,limit=536870912"` // Optional. Checksum does not cover it.
+	ID       videoid.ID
+	Index    int
+	Checksum uint32
+	Payload  []byte `msg:",zerocopy,limit=536870912"`
+	// Head is optional, and its receiver verifies it against ID. Release 0.6.0 sends a start shard here, which fails that.
+	Head []byte `msg:",zerocopy,limit=536870912"`
 
-	Owner           *buffer.Buffer `msg:"-"`
-	StartShardOwner *buffer.Buffer `msg:"-"`
+	Owner     *buffer.Buffer `msg:"-"`
+	HeadOwner *buffer.Buffer `msg:"-"`
 }
 
 // PutFragmentsRequest stores fragments on the node that holds their slots.

@@ -1268,7 +1268,7 @@ func (z *Fragment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Index)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBytes(o, z.Payload)
-	o = msgp.AppendBytes(o, z.StartShard)
+	o = msgp.AppendBytes(o, z.Head)
 	return
 }
 
@@ -1327,7 +1327,7 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StartShard")
+			err = msgp.WrapError(err, "Head")
 			return
 		}
 		if zb0003 > 536870912 {
@@ -1338,7 +1338,7 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.ErrShortBytes
 			return
 		}
-		z.StartShard = bts[:zb0003]
+		z.Head = bts[:zb0003]
 		bts = bts[zb0003:]
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1357,7 +1357,7 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fragment) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Payload) + msgp.BytesPrefixSize + len(z.StartShard)
+	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Payload) + msgp.BytesPrefixSize + len(z.Head)
 	return
 }
 
@@ -3195,8 +3195,8 @@ func (z ReadMode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -3211,6 +3211,7 @@ func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsPrefetch)
 	o = msgp.AppendBool(o, z.WantsTrace)
 	o = msgp.AppendUint8(o, uint8(z.Priority))
+	o = msgp.AppendBool(o, z.IsHead)
 	return
 }
 
@@ -3302,6 +3303,14 @@ func (z *ReadShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsHead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3320,7 +3329,7 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += 1 + z.Ranges[za0001].Range.Msgsize() + msgp.IntSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

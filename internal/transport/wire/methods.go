@@ -14,6 +14,8 @@ const (
 	ReadChunks       Method[ReadChunksRequest, ReadChunksResponse]   = 2
 	ReadShards       Method[ReadShardsRequest, ReadShardsResponse]   = 3
 	ReportBadShard   Method[BadShardReport, Empty]                   = 5
+	ReportBadHead    Method[BadShardReport, Empty]                   = 35
+	FindHeads        Method[IDList, StatusList]                      = 36
 	WriteReplica     Method[WriteReplicaRequest, WriteResponse]      = 6
 	Restore          Method[RestoreRequest, StatusList]              = 7
 	PutFragments     Method[PutFragmentsRequest, StatusList]         = 8

@@ -148,7 +148,7 @@ func (request *PutFragmentsRequest) AppendTo(vector *buffer.Vector) {
 		vector.Fields = msgp.AppendInt(vector.Fields, fragment.Index)
 		vector.Fields = msgp.AppendUint32(vector.Fields, fragment.Checksum)
 		appendPayload(vector, fragment.Payload, fragment.Owner)
-		appendPayload(vector, fragment.StartShard, fragment.StartShardOwner)
+		appendPayload(vector, fragment.Head, fragment.HeadOwner)
 	}
 }
 
@@ -157,7 +157,7 @@ func (request *PutFragmentsRequest) SetOwner(received *buffer.Buffer) {
 	for index := range request.Fragments {
 		fragment := &request.Fragments[index]
 		fragment.Owner = retainUnlessEmpty(received, fragment.Payload)
-		fragment.StartShardOwner = retainUnlessEmpty(received, fragment.StartShard)
+		fragment.HeadOwner = retainUnlessEmpty(received, fragment.Head)
 	}
 }
 
@@ -165,7 +165,7 @@ func (request *PutFragmentsRequest) SetOwner(received *buffer.Buffer) {
 func (request *PutFragmentsRequest) Retain() {
 	for index := range request.Fragments {
 		request.Fragments[index].Owner.Retain()
-		request.Fragments[index].StartShardOwner.Retain()
+		request.Fragments[index].HeadOwner.Retain()
 	}
 }
 
@@ -173,7 +173,7 @@ func (request *PutFragmentsRequest) Retain() {
 func (request *PutFragmentsRequest) Release() {
 	for index := range request.Fragments {
 		request.Fragments[index].Owner.Release()
-		request.Fragments[index].StartShardOwner.Release()
+		request.Fragments[index].HeadOwner.Release()
 	}
 }
 

@@ -54,6 +54,8 @@ const (
 	StatusTooManyPins
 	// StatusOutOfResources means that the operating system refused a file descriptor or memory. The disk is healthy.
 	StatusOutOfResources
+	// StatusNoHead means that the holder has its fragment, but no head that covers the range.
+	StatusNoHead
 
 	statusCount
 )
@@ -62,6 +64,7 @@ const (
 var (
 	ErrFailed           = errors.New("the holders are unreachable or failed")
 	ErrMissing          = errors.New("the holder lacks the record")
+	ErrNoHead           = errors.New("the fragment has no head of that length")
 	ErrCommitted        = errors.New("the holder has released its replica")
 	ErrNotReady         = errors.New("the holder is catching up after a restart")
 	ErrStale            = errors.New("the slot list has changed")
@@ -91,6 +94,7 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusFailed:           {"failed", ErrFailed},
 		StatusOK:               {"ok", nil},
 		StatusMissing:          {"missing", ErrMissing},
+		StatusNoHead:           {"no_head", ErrNoHead},
 		StatusCommitted:        {"committed", ErrCommitted},
 		StatusDeleted:          {"deleted", videoid.ErrDeleted},
 		StatusNotReady:         {"not_ready", ErrNotReady},

@@ -222,8 +222,8 @@ func listGuards() []guard {
 		},
 		{
 			"a wrong start shard costs no fragment", "internal/datapath/localstore/read.go",
-			"local.ReplaceStartShards([]videoid.ID{report.ID}, holder, [][]byte{nil})[0]", "local.Blobs.Discard(GetFragmentKey(report.ID, holder))",
-			"TestWrongStartShardIsReplacedAndCostsNoFragment",
+			"local.ReplaceTrailers([]videoid.ID{report.ID}, holder, [][]byte{nil})[0]", "local.Blobs.Discard(GetFragmentKey(report.ID, holder))",
+			"TestWrongStartShardIsRemovedAndCostsNoFragment",
 		},
 		{
 			"repair verifies partial sums with the control sum", "internal/core/erasure/partialsum.go",

@@ -54,7 +54,7 @@ func main() {
 
 func listAllGuards() []guard {
 	return slices.Concat(
-		listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listIndexGuards())
+		listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards())
 }
 
 // hasOwnTests holds for the packages that the simulation of the data path does not run.

@@ -13,7 +13,7 @@ import (
 )
 
 // The store counts the payload bytes of its fragments, but not the bytes of their videos. The ratio of the two depends
-// on each group's width and, through the start shards, on each video's size. The tracker estimates it from the first
+// on each group's width and, through the heads, on each video's size. The tracker estimates it from the first
 // entries of each group, which are a random sample because IDs sort by a random key.
 
 const (
@@ -79,16 +79,12 @@ func (tracker *Tracker) sampleGroup(view peer.View, group uint32, entryCount int
 		return 0, 0
 	}
 	entries, _ := tracker.Local.Blobs.ListEntries(group, videoid.ID{}, entryCount) // The other groups then stand in.
-	codec := view.GetCodec(group)
+	codec, layout := view.GetCodec(group), tracker.Local.GetHeadLayout()
 	for _, entry := range entries {
 		for fragment := range clustermap.SlotSet(entry.Fragments).All() {
 			sampledCount++
 			videoBytes += float64(entry.ID.GetSizeBytes())
-			payloadBytes += float64(codec.GetFragmentBytes(entry.ID))
-			if _, hasStartShard := codec.FindStartShard(entry.ID, fragment); hasStartShard {
-				_, trailerBytes := codec.GetTrailerRange(entry.ID)
-				payloadBytes += float64(trailerBytes)
-			}
+			payloadBytes += float64(codec.GetRecordBytes(entry.ID, layout.GetSlotChunkCount(entry.ID, view.GetWidth(group), fragment)))
 		}
 	}
 	scale := storedCount / max(sampledCount, 1)
