@@ -59,7 +59,7 @@ func measureStorageUsage(c cluster) (usage storageUsage) {
 // checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file. Those take a few pages
 // per volume, which is nothing in a library, so they also have their own limits after the first checkpoints. It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
-	const videoCount, sizeBytes, minRatio, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.8, 1.91, 80 << 10
+	const videoCount, sizeBytes, minRatio, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.8, 1.903, 80 << 10
 	// This limit includes the empty cluster. Each region also keeps a head of one chunk.
 	const maxTotalRatio = 1.83 + 3.0*chunkBytes/sizeBytes
 	// A node's checkpoints take 36 KiB, and its other files 92 KiB. One more page on each node exceeds either limit.

@@ -9,6 +9,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -81,7 +82,7 @@ func TestNoTrailerChangesBeforeUpgradeIsFinalized(t *testing.T) {
 		cluster.wipeNodes(cluster.getHolder(slot))
 		cluster.finishScenario()
 		if cluster.getLocalStore(slot).ReadHead(cold.id, slot) != nil {
-			t.Error("repair has written a head")
+			cluster.fail(cold, "repair has written a head")
 		}
 	})
 }
@@ -96,8 +97,9 @@ func TestStartShardsStayUntilTheirRegionHasTheHead(t *testing.T) {
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), deleted))
 		time.Sleep(2 * scrubInterval)
 		heal := cluster.isolateRegion(0)
-		if latency, _ := cluster.measurePrefetch(cluster.getSpareNode(0), cold, 1); latency >= crossRegionRoundTrip/2 {
-			t.Errorf("from start shards: latency=%v", latency)
+		time.Sleep(2 * rebuild.RetentionPeriod)
+		if _, err := cluster.readSlice(cluster.getSpareNode(0), cold, 0, 1); err != nil {
+			cluster.fail(cold, "an isolated region has neither the head nor its start shards: %v", err)
 		}
 		heal()
 		cluster.finishScenario()
