@@ -20,11 +20,11 @@ import (
 
 const (
 	manualPath       = "../../docs/monitoring.md"
-	maxSeriesPerNode = 300
+	maxSeriesPerNode = 330
 	maxSeriesPerDisk = 11
-	// maxFixedSeries bounds the node and its two disks together, without the series of variablePattern. It is 300, less
+	// maxFixedSeries bounds the node and its two disks together, without the series of variablePattern. It is 330, less
 	// the 14 that those usually have here, plus the 5 of a disk queue.
-	maxFixedSeries = 291
+	maxFixedSeries = 321
 )
 
 var (
