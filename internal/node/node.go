@@ -31,6 +31,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/logging"
 	"github.com/coralreel/coralreel/internal/platform/scheduling"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/platform/tlscipher"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
@@ -84,6 +85,11 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	defer signal.Stop(process.hangups)
 	process.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	process.metrics.MustRegister(process.gatewayMetrics)
+	if libraryVersion, err := tlscipher.Install(); err != nil {
+		return err
+	} else if libraryVersion != "" {
+		process.logger.Info("TLS records use libcrypto", "version", libraryVersion)
+	}
 	if err := process.loadCredentials(); err != nil {
 		return err
 	}

@@ -1,0 +1,5 @@
+//go:build !openssl
+
+package tlscipher
+
+func installLibrary() (libraryVersion string, err error) { return "", nil }
