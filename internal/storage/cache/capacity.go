@@ -26,6 +26,9 @@ func (cache *Cache) SetCapacity(capacityBytes int64) error {
 // IsEnabled reports whether the capacity admits any chunk.
 func (cache *Cache) IsEnabled() bool { return cache.limitBytes.Load() > 0 }
 
+// GetLimitBytes returns the most that GetUsedBytes can be at present.
+func (cache *Cache) GetLimitBytes() int64 { return cache.limitBytes.Load() }
+
 // beginResize installs the limits and the arena of capacityBytes, and returns the result of countEvictionSteps.
 func (cache *Cache) beginResize(capacityBytes int64) (stepCount int, err error) {
 	ghosts := ghostTable{windowBytes: capacityBytes}
