@@ -73,6 +73,7 @@ paths:
       description: A read that fails after its header closes the connection short of Content-Length.
       security: []
       parameters:
+        - {name: direct, in: query, description: The read is not redirected, schema: {type: integer, enum: [1]}}
         - {name: Range, in: header, schema: {type: string}, example: bytes=0-1}
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}
@@ -93,6 +94,9 @@ paths:
           headers: {ETag: *etag, Cache-Control: *immutable, Content-Range: {description: For one range, schema: {type: string}}}
           content: {video/*: *binary, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary, multipart/byteranges: {}}
         "304": {description: If-None-Match lists the ETag, headers: {ETag: *etag}}
+        "307": &redirect
+          description: Only with http.redirect_reads. Another node of the region has the video, and does not redirect again
+          headers: {Location: {required: true, schema: {type: string}}, Cache-Control: {required: true, schema: {type: string, enum: [no-store]}}}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}
         "412": {description: If-Match does not list the ETag, content: *problem}
@@ -306,6 +310,7 @@ paths:
           headers: {ETag: *etag, Cache-Control: {required: true, schema: {type: string, pattern: '^(public|private), max-age=\d+, must-revalidate$'}}}
           content: {video/*: *binary, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}
         "206": {description: Ranges of the video}
+        "307": *redirect
         "401": {description: The URL is invalid or has expired, content: *problem}
         "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -658,9 +663,10 @@ paths:
                   description: Cannot be combined with another change, nor stripe.width with another key
                   properties:
                     stripe.width: {type: integer, minimum: 3, maximum: 21}
-                    cache.memory_bytes: &settingValue {nullable: true, description: "A string or an integer as in the configuration file, or null to unset the key"}
+                    cache.memory_bytes: &settingValue {nullable: true, description: "A string, an integer or a boolean as in the configuration file, or null to unset the key"}
                     http.cache_max_age: *settingValue
                     http.drain_period: *settingValue
+                    http.redirect_reads: *settingValue
                     log.level: *settingValue
                     repair.bytes_per_second: *settingValue
                     repair.delay: *settingValue

@@ -31,6 +31,7 @@ Keys:
   cache.memory_bytes       Memory for cached video bytes per node; 0 disables it
   http.cache_max_age       How long a CDN may serve a video
   http.drain_period        How long a node still serves after SIGTERM
+  http.redirect_reads      Whether an uncached read may get a 307 to its holder
   log.level                debug, info, warn or error
   repair.bytes_per_second  Limit on the bytes that repair writes on one node
   repair.delay             How long a node may be down before its slots move

@@ -29,6 +29,7 @@ func (process *process) trackSettings(publicServer *gateway.Server) *settings.Tr
 		config.KeyCacheMaxAge:    func(next *config.Config) { publicServer.SetCacheMaxAge(next.HTTP.CacheMaxAge) },
 		config.KeyHeadBytes:      setHeadBytes,
 		config.KeyHeadRegions:    setHeadRegions,
+		config.KeyRedirectReads:  func(next *config.Config) { publicServer.SetRedirectsReads(next.HTTP.RedirectsReads) },
 		config.KeyLogLevel:       func(next *config.Config) { process.logLevel.Set(next.Log.Level) },
 		config.KeyRepairRate:     func(next *config.Config) { dataPath.SetRepairRate(next.Repair.BytesPerSecond) },
 		config.KeyRepairDelay:    func(next *config.Config) { process.store.SetMaxStallDuration(next.Repair.Delay) },

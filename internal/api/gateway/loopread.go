@@ -24,7 +24,7 @@ func (server *Server) serveReadOnLoop(
 	read.tag = read.id.ComputeEntityTag()
 	var rangeStorage [1]byteRange
 	status, ranges, err := planRead(rangeStorage[:0], request, &read.tag, read.id.GetSizeBytes())
-	if isRefused := read.refuseIfOverloaded(ranges); isRefused {
+	if isAnswered := read.redirectIfUncached(ranges) || read.refuseIfOverloaded(ranges); isAnswered {
 		return httpserver.ReadAnswered
 	}
 	if err != nil || len(ranges) != 1 || ranges[0].end-ranges[0].start > httpserver.MaxLoopBodyBytes || read.mayLackMemory(ranges) {

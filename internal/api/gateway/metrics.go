@@ -37,6 +37,7 @@ type metrics struct {
 	abortedReads    prometheus.Counter
 	overloadedReads prometheus.Counter // A series of failures.
 	stalls          prometheus.Counter
+	redirects       prometheus.Counter
 	playVideos      prometheus.Counter
 	invalidPlayIDs  prometheus.Counter
 
@@ -55,6 +56,7 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 		cacheMisses:   newCounter("coralreel_cache_misses_total", "Reads that needed a chunk from a disk or from another node."),
 		abortedReads:  newCounter("coralreel_http_aborted_reads_total", "Reads that lacked a chunk after their header was sent."),
 		stalls:        newCounter("coralreel_http_stalls_total", "Reads suspended because the client accepted no bytes."),
+		redirects:     newCounter("coralreel_http_redirects_total", "Reads that got a 307 to the node that has their video."),
 		readLatency: newLatencyHistogram("coralreel_http_read_latency_seconds",
 			"Time from the arrival of a read until its first chunk is in memory or has failed, by source.",
 			0.1, 0.5, 1, 2.5, 5, 10, 20, 50, 100, 200, 500, 1000, 2500, 5000),

@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -118,6 +119,9 @@ func (server *Server) appendPlayEntry(body []byte, plan *playPlan, text string) 
 	} else {
 		grant := readurl.Grant{ID: id, ExpiresAt: plan.expiresAt, MediaType: id.GetMediaType()}
 		path = append(append(path, readurl.PathPrefix...), readurl.EncodeToken(plan.readURLKey, grant)...)
+	}
+	if server.redirectsReads.Load() { // A player's next URL must not lead back to the node that it has left.
+		path = append(path, "?"+httputil.DirectQuery...)
 	}
 	request := plan.request
 	if request.ID = id; !request.IsSeedStable {

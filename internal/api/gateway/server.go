@@ -64,6 +64,8 @@ type Options struct {
 	GetMap func() *clustermap.Map
 	// Steering ranks the nodes of play URLs and redirects. If it is nil, neither exists.
 	Steering Steering
+	// RedirectsReads lets an uncached read get a 307. It needs Steering.
+	RedirectsReads bool
 	// GetPrefetchBytes returns the prefetch_bytes of a play URL. Steering needs it.
 	GetPrefetchBytes func(id videoid.ID) int64
 	// FindWaitingUpload reports whether Server.IsUploadWaiting is true on any node. It may be nil.
@@ -100,9 +102,10 @@ type Server struct {
 	routeTable  routeTableCache
 	slowReads   slowReadLog
 	refusal     encodedRefusal
-	// These start as Options.CacheMaxAge and Options.MaxUploadBytes.
+	// These start as the fields of Options.
 	caching        atomic.Pointer[cachePolicy]
 	maxUploadBytes atomic.Int64
+	redirectsReads atomic.Bool
 	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
 	uploadAttempts sync.Map
 }
@@ -126,6 +129,7 @@ func NewServer(options Options) *Server {
 	}
 	server.SetCacheMaxAge(options.CacheMaxAge)
 	server.SetMaxUploadBytes(cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes))
+	server.SetRedirectsReads(options.RedirectsReads)
 	server.slowReads.options = &server.options
 	server.connections = httpserver.New(httpserver.Options{
 		ReadPrefix:      videoPathPrefix,

@@ -20,3 +20,6 @@ func (server *Server) SetCacheMaxAge(maxAge time.Duration) {
 
 // SetMaxUploadBytes replaces Options.MaxUploadBytes. An upload in progress keeps its limit.
 func (server *Server) SetMaxUploadBytes(maxBytes int64) { server.maxUploadBytes.Store(maxBytes) }
+
+// SetRedirectsReads replaces Options.RedirectsReads.
+func (server *Server) SetRedirectsReads(isEnabled bool) { server.redirectsReads.Store(isEnabled) }

@@ -125,6 +125,7 @@ var settingEffects = map[string]string{
 	config.KeyCacheMaxAge:      "A CDN keeps the responses that it has for their previous max-age.",
 	config.KeyHeadBytes:        "Each node rewrites its heads in the background. Until then, a longer prefetch is rebuilt from the stripe.",
 	config.KeyHeadRegions:      "Each node rewrites its heads in the background.",
+	config.KeyRedirectReads:    "With true, clients must follow a 307 and reach every node's URL. The client and the S3 gateway of release 0.6.0 follow none.",
 	config.KeyRepairDelay:      "The slots of a node that has already been silent for longer move at once.",
 	config.KeyUploadMaxBytes:   "Uploads in progress keep their limit. An S3 gateway needs 16MiB and its extent_bytes, by default 64MiB.",
 }

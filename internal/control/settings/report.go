@@ -14,7 +14,7 @@ import (
 var (
 	sharedKeys = []string{
 		"delete.erase_within", "heat.half_life", "heat.max_storage_ratio", "http.access_log_sampling", config.KeyCacheMaxAge,
-		config.KeyDrainPeriod, config.KeyLogLevel, config.KeyRepairDelay, config.KeyScrubInterval, config.KeyUploadMaxBytes,
+		config.KeyDrainPeriod, config.KeyRedirectReads, config.KeyLogLevel, config.KeyRepairDelay, config.KeyScrubInterval, config.KeyUploadMaxBytes,
 		config.KeyHeadBytes, config.KeyHeadRegions,
 	}
 	// sizedKeys follow a machine's memory and disks.

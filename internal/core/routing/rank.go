@@ -100,10 +100,10 @@ func (ranker *Ranker) AppendRanking(nodes []clustermap.NodeIndex, request Reques
 	return append(nodes, result.nodes[:result.nodeCount]...)
 }
 
-// IsPreferredSource reports whether some viewer of the node's region gets it as the best node of the video.
+// IsPreferredSource reports whether node is the best one of the video for some request of its region without a stable seed.
 func (ranker *Ranker) IsPreferredSource(node clustermap.NodeIndex, id videoid.ID, observations Observations) bool {
 	region := ranker.Map.Nodes[node].Region
-	if ranker.getCondition(node, observations) == Healthy && ranker.isInSpread(node, id, observations.GetSpread(region, id)) {
+	if ranker.getCondition(node, observations) == Healthy && ranker.isInSpread(node, id, observations.GetSpread(region, id).NodeCount) {
 		return true
 	}
 	holders := ranking{Ranker: ranker, observations: observations}

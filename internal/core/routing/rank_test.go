@@ -118,7 +118,7 @@ func TestRankingTakesTheBestClasses(t *testing.T) {
 	}
 }
 
-func TestPopularVideoIsSpreadEvenlyOverItsPreferredSources(t *testing.T) {
+func TestPopularVideoIsSpreadEvenlyOverItsNodes(t *testing.T) {
 	const requestCount = 20_000
 	for _, regionNodeCount := range []int{3, 10, 37} {
 		clusterMap := placementtest.CreateMap(t, 3, regionNodeCount)
@@ -127,11 +127,11 @@ func TestPopularVideoIsSpreadEvenlyOverItsPreferredSources(t *testing.T) {
 			id, observed := generateID(clusterMap, seed), fixedObservations{spread: spread}
 			name := fmt.Sprintf("regionNodeCount=%d spread=%+v", regionNodeCount, spread)
 			requestCounts := map[clustermap.NodeIndex]int{}
-			for index := range requestCount {
-				requestCounts[ranker.AppendRanking(nil, Request{ID: id, Seed: random.Uint64(), IsSeedStable: index%2 == 0}, observed)[0]]++
+			for range requestCount {
+				requestCounts[ranker.AppendRanking(nil, Request{ID: id, Seed: random.Uint64(), IsSeedStable: spread.IsShared}, observed)[0]]++
 			}
 			for _, node := range ranker.GetRegionNodes(0) {
-				if ranker.IsPreferredSource(node, id, observed) != (requestCounts[node] > 0) {
+				if !spread.IsShared && ranker.IsPreferredSource(node, id, observed) != (requestCounts[node] > 0) {
 					t.Errorf("%s: node=%d requestCount=%d contradicts IsPreferredSource", name, node, requestCounts[node])
 				}
 				// A primary can be on the arc too, and then has two shares.

@@ -79,32 +79,19 @@ func (result *ranking) addHomeNodes(request *Request, ring []clustermap.NodeInde
 	}
 }
 
-// isInSpread reports whether addSpreadNodes can add node for any request.
-func (ranker *Ranker) isInSpread(node clustermap.NodeIndex, id videoid.ID, spread Spread) bool {
+// isInSpread reports whether node is one of the nodeCount that share the video's load.
+func (ranker *Ranker) isInSpread(node clustermap.NodeIndex, id videoid.ID, nodeCount int) bool {
 	region := ranker.Map.Nodes[node].Region
 	ring := ranker.regionNodes[region]
 	position, isServing := slices.BinarySearch(ring, node)
-	if spread == (Spread{}) || !isServing || !ranker.hasGroup(id) {
+	if !isServing || !ranker.hasGroup(id) {
 		return false
 	}
-	if spread.NodeCount >= len(ring) {
-		return true
-	}
-	for rank := range min(spread.NodeCount, clustermap.PrimaryCount) {
+	for rank := range min(nodeCount, clustermap.PrimaryCount) {
 		if ranker.getHolderSlot(id, region, rank).Node == node {
 			return true
 		}
 	}
-	start := scaleFraction(id.GetHash(), len(ring))
-	getDistance := func(position int) int { return (position - start + len(ring)) % len(ring) }
-	if spread.IsShared {
-		homeCount := spread.countHomes(len(ring))
-		arcEnd := id.GetHash() + uint64(homeCount)*homeSpacing - 1
-		lastDistance := getDistance(scaleFraction(arcEnd, len(ring)))
-		// A long arc in a small ring can end in the node in which it starts.
-		if getDistance(position) <= lastDistance || lastDistance < homeCount*len(ring)/HomeNodeCount-1 {
-			return true
-		}
-	}
-	return getDistance(position) < spread.NodeCount-clustermap.PrimaryCount
+	arcIndex := (position - scaleFraction(id.GetHash(), len(ring)) + len(ring)) % len(ring)
+	return nodeCount >= len(ring) || arcIndex < nodeCount-clustermap.PrimaryCount
 }

@@ -53,6 +53,7 @@ type HTTP struct {
 	TLSCertificateFile string
 	TLSKeyFile         string
 	DrainPeriod        time.Duration
+	RedirectsReads     bool
 	AccessLogFile      string
 	AccessLogSampling  int // The log has one video in this many.
 

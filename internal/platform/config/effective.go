@@ -27,6 +27,7 @@ const (
 	KeyCacheMemoryBytes = "cache.memory_bytes"
 	KeyCacheMaxAge      = "http.cache_max_age"
 	KeyDrainPeriod      = "http.drain_period"
+	KeyRedirectReads    = "http.redirect_reads"
 	KeyLogLevel         = "log.level"
 	KeyRepairRate       = "repair.bytes_per_second"
 	KeyRepairDelay      = "repair.delay"
@@ -39,7 +40,7 @@ const (
 // ListLiveKeys returns the live keys in ascending order.
 func ListLiveKeys() []string {
 	return []string{
-		KeyCacheMemoryBytes, KeyCacheMaxAge, KeyDrainPeriod, KeyLogLevel, KeyRepairRate, KeyRepairDelay, KeyScrubInterval,
+		KeyCacheMemoryBytes, KeyCacheMaxAge, KeyDrainPeriod, KeyRedirectReads, KeyLogLevel, KeyRepairRate, KeyRepairDelay, KeyScrubInterval,
 		KeyHeadBytes, KeyHeadRegions, KeyUploadMaxBytes,
 	}
 }

@@ -36,13 +36,13 @@ func bindField[T comparable](target *T, parse func(text string) (T, error)) fiel
 	}
 }
 
-// bindNumber also accepts a TOML float, which other fields refuse.
-func bindNumber(target *float64, parse func(text string) (float64, error)) field {
+// bindNative also accepts a TOML float or boolean, whichever T is. Other fields refuse both.
+func bindNative[T float64 | bool](target *T, parse func(text string) (T, error)) field {
 	bound := bindField(target, parse)
 	setScalar := bound.set
 	bound.set = func(value any, baseDirectory string) error {
-		if number, isFloat := value.(float64); isFloat {
-			value = fmt.Sprint(number)
+		if native, isNative := value.(T); isNative {
+			value = fmt.Sprint(native)
 		}
 		return setScalar(value, baseDirectory)
 	}
@@ -136,6 +136,14 @@ func parseIPAddress(text string) (string, error) {
 		return "", errors.New("expected an IP address without a port")
 	}
 	return text, nil
+}
+
+func parseBoolean(text string) (bool, error) {
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, errors.New("expected true or false")
+	}
+	return value, nil
 }
 
 func parseLogLevel(text string) (slog.Level, error) {

@@ -1,6 +1,10 @@
 package httpserver
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+)
 
 const requestLineSuffix = " HTTP/1.1\r\n"
 
@@ -29,7 +33,7 @@ var byteClasses = func() (classes [256]uint8) {
 }()
 
 // parseReadRequest parses a complete keep-alive HTTP/1.1 GET or HEAD of either prefix plus a name, or of
-// HealthPath, with no query and no body, and returns its length. It returns 0 for anything else, valid
+// HealthPath, with no body and no query but httputil.DirectQuery, and returns its length. It returns 0 for anything else, valid
 // or not, which net/http then parses. request.Name aliases input.
 func parseReadRequest(input []byte, options *Options, request *ReadRequest) int {
 	*request = ReadRequest{}
@@ -49,6 +53,7 @@ func parseReadRequest(input []byte, options *Options, request *ReadRequest) int 
 	} else {
 		return 0
 	}
+	remaining, request.IsDirect = bytes.CutPrefix(remaining, []byte("?"+httputil.DirectQuery))
 	if remaining, ok = cutPrefix(remaining, requestLineSuffix); !ok {
 		return 0
 	}

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,8 @@ type ReadRequest struct {
 	NeedsEmptyRefusal bool
 	// ContinuesView is set by httputil.ContinuesViewField.
 	ContinuesView bool
+	// IsDirect is set by httputil.DirectQuery.
+	IsDirect bool
 	// QueueTime is how long the request waited for its event loop before ReceivedAt.
 	QueueTime time.Duration
 	// IsAdmitted lets ServeReadOnLoop tell ServeRead that it has charged the request.
@@ -60,6 +63,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 		IsHealthCheck: isHealthCheck,
 		ChecksRegions: checksRegions,
 		IsPrivate:     isPrivate,
+		IsDirect:      slices.Contains(strings.Split(request.URL.RawQuery, "&"), httputil.DirectQuery),
 		Name:          name,
 		Range:         getField("Range"),
 		IfRange:       getField("If-Range"),

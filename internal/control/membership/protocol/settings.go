@@ -115,7 +115,7 @@ func (settings Settings) MarshalJSON() ([]byte, error) {
 	return json.Marshal(values)
 }
 
-// UnmarshalJSON takes a string, a number or null for each key, and fails unless all are valid.
+// UnmarshalJSON takes a string, a number, a boolean or null for each key, and fails unless all are valid.
 func (settings *Settings) UnmarshalJSON(data []byte) error {
 	var values map[string]json.RawMessage
 	if err := json.Unmarshal(data, &values); err != nil {
@@ -125,7 +125,7 @@ func (settings *Settings) UnmarshalJSON(data []byte) error {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		var value *string
 		if err := json.Unmarshal(values[key], &value); err != nil {
-			value = new(string(values[key])) // A number. No key accepts the text of another JSON type.
+			value = new(string(values[key])) // A number or a boolean. No key accepts the text of another JSON type.
 		}
 		if err := settings.addValue(key, value); err != nil {
 			return fmt.Errorf("settings: %w", err)
