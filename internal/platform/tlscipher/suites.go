@@ -24,7 +24,7 @@ type (
 		id           uint16
 		keyBytes     int
 		createCipher cipherFactory
-		hash         crypto.Hash
+		_            crypto.Hash
 	}
 	recordCipher struct{ methods, value unsafe.Pointer }
 	maskedCipher struct {
