@@ -60,6 +60,9 @@ func (timing *readTiming) addWait(duration time.Duration, err error) {
 func (read *videoRead) startTrace(ctx context.Context) context.Context {
 	if read.timing.traced == nil {
 		read.timing.traced = &tracedContext{Context: ctx}
+		if read.request.InterimDelay > 0 {
+			read.writer.ScheduleInterim()
+		}
 	} else if readtrace.GetTrace(ctx) != nil {
 		return ctx // It derives from the traced context, and may have a deadline.
 	}

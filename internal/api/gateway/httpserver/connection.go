@@ -53,6 +53,8 @@ type connection struct {
 
 	isBusy      bool // The loop ignores the socket's events. Only the loop uses this field.
 	headerBytes int  // of request, or 0 unless the fast parser has accepted the current request
+	// interimTimer is set only while a read is suspended.
+	interimTimer eventloop.Timer
 
 	request ReadRequest
 	writer  ResponseWriter

@@ -39,6 +39,8 @@ type handlerState struct {
 	scanCount   int  // since the handler began or last wrote
 	earlyBytes  int  // of statusLinePrefix, which the scan has sent
 	nextProbeAt int  // a value of scanCount
+	// interimTimer is nil unless an interim response is scheduled.
+	interimTimer *time.Timer
 }
 
 // setKind precedes and follows each watched handler, and follows an interim response.
@@ -46,6 +48,7 @@ func (state *handlerState) setKind(kind handlerKind) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.kind, state.hasWritten, state.scanCount, state.nextProbeAt = kind, false, 0, 0
+	state.cancelInterimLocked()
 }
 
 // HasSlowRead reports whether a recent scan found a ServeRead that had waited for slowReadScanCount scans, and not for its client.

@@ -53,6 +53,9 @@ func (connection *connection) serveGeneralRequest() {
 			defer cancel()
 			connection.handler.setKind(handlerGeneral)
 			defer connection.handler.setKind(handlerUnwatched)
+			if body.isComplete {
+				connection.scheduleInterimOffLoop(getInterimDelay(request))
+			}
 		}
 		request = request.WithContext(ctx)
 		request.Body, request.RemoteAddr = body, connection.accepted.RemoteAddr().String()

@@ -75,6 +75,7 @@ func (connection *connection) applyOutcome(loop *eventloop.Loop, outcome ReadOut
 	}
 	switch {
 	case outcome == ReadSuspended:
+		connection.scheduleInterimOnLoop(loop)
 	case outcome == ReadDeclined || writer.isStalled || writer.isClosing || writer.err != nil:
 		connection.socket.isOnLoop = false
 		loop.StartJob(connection, eventloop.JobLong)
@@ -88,6 +89,7 @@ func (connection *connection) applyOutcome(loop *eventloop.Loop, outcome ReadOut
 // ResumeRead follows ReadSuspended, in a later step of the same loop. respond writes the response.
 func (writer *ResponseWriter) ResumeRead(loop *eventloop.Loop, respond func()) {
 	connection := writer.connection
+	loop.StopTimer(&connection.interimTimer)
 	connection.runHandler(respond)
 	if connection.applyOutcome(loop, ReadAnswered) {
 		connection.RunOnLoop(loop)

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -108,6 +109,10 @@ func applyField(name, value []byte, request *ReadRequest) bool {
 		request.NeedsEmptyRefusal = true
 	case isFieldName(name, "continues-view"):
 		request.ContinuesView = true
+	case isFieldName(name, "hedged-read"):
+		request.IsHedge = true
+	case isFieldName(name, "keep-alive"):
+		request.InterimDelay = cmp.Or(request.InterimDelay, httputil.ParseInterimDelay(value))
 	}
 	return !isFieldName(name, "content-length") && !isFieldName(name, "transfer-encoding") && !isFieldName(name, "expect")
 }

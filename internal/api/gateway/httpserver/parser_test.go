@@ -22,6 +22,7 @@ func newTestOptions() *Options {
 
 var commonRequests = []string{
 	"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n",
+	"GET /v1/videos/a HTTP/1.1\r\nHost: a\r\nKeep-Alive: timeout=5\r\nKeep-Alive: processing=7\r\nHedged-Read: 1\r\n\r\n",
 	"GET /v1/videos/aB-_9 HTTP/1.1\r\nHost: 127.0.0.1:7000\r\nUser-Agent: Go-http-client/1.1\r\nAccept-Encoding: gzip\r\n\r\n",
 	"GET /v1/private/a.mp4?direct=1 HTTP/1.1\r\nHost: a\r\n\r\n",
 	"HEAD /v1/videos/a HTTP/1.1\r\nhost: [::1]:80\r\nIf-None-Match: W/\"a\", \"b\"\r\nIF-MATCH:\t* \r\n\r\n",

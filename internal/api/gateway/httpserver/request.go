@@ -34,6 +34,10 @@ type ReadRequest struct {
 	ContinuesView bool
 	// IsDirect is set by httputil.DirectQuery.
 	IsDirect bool
+	// IsHedge is set by httputil.HedgedReadField.
+	IsHedge bool
+	// InterimDelay is set by httputil.InterimField, and is otherwise 0.
+	InterimDelay time.Duration
 	// QueueTime is how long the request waited for its event loop before ReceivedAt.
 	QueueTime time.Duration
 	// IsAdmitted lets ServeReadOnLoop tell ServeRead that it has charged the request.
@@ -74,5 +78,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 
 		NeedsEmptyRefusal: request.Header["Empty-Refusal"] != nil,
 		ContinuesView:     request.Header[httputil.ContinuesViewField] != nil,
+		IsHedge:           request.Header[httputil.HedgedReadField] != nil,
+		InterimDelay:      getInterimDelay(request),
 	}, true
 }
