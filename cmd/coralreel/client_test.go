@@ -88,7 +88,7 @@ func TestUploadPrintsIDsInArgumentOrder(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
-	stdout, stderr := f.runCommand(exitSuccess, "upload", "first and slowest.mp4", "link", "-", "last")
+	stdout, stderr := f.runCommand(exitSuccess, "upload", "first and slowest.mp4", "link", "-", "last", "--unverified-stream")
 	expected := []string{"first and slowest.mp4", "clips/a", "clips/b/c", "clips/d", f.input, "last"}
 	const expectedNotices = "coralreel: skipping 1 path such as \"link/empty\": empty or not a regular file\n" +
 		"coralreel: skipping 2 paths such as \"link/.git\": hidden\n"
@@ -136,7 +136,7 @@ func TestVideoCommandsRejectBadInputBeforeAnyChange(t *testing.T) {
 		{"upload a missing", exitFailure, "missing: no such file"},
 		{"upload a empty", exitFailure, `"empty" is empty`},
 		{"upload a hidden", exitFailure, `"hidden" is empty`},
-		{"upload - -", exitUsage, "only once"},
+		{"upload --unverified-stream - -", exitUsage, "only once"},
 		{"upload -j 0 a", exitUsage, "--concurrency=0"},
 		{"upload --token wrong a a a", exitFailure, "wrong token"},
 		{"download clip.mp4", exitUsage, `invalid video ID "clip.mp4"`},
@@ -193,7 +193,7 @@ func TestDownloadWritesIntoAPipe(t *testing.T) {
 	defer reader.Close()
 	f.runCommand(exitSuccess, "download", f.AddVideo([]byte("video"), ""), "-o", fmt.Sprintf("/dev/fd/%d", writer.Fd()))
 	f.checkError(writer.Close())
-	if stdout, _ := f.runCommand(exitSuccess, "upload", fmt.Sprintf("/dev/fd/%d", reader.Fd())); !slices.Equal(f.listContents(stdout), []string{"video"}) {
+	if stdout, _ := f.runCommand(exitSuccess, "upload", "--size=5", fmt.Sprintf("/dev/fd/%d", reader.Fd())); !slices.Equal(f.listContents(stdout), []string{"video"}) {
 		t.Errorf("contents=%q", f.listContents(stdout))
 	}
 }

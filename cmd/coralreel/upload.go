@@ -26,6 +26,7 @@ type uploadFlags struct {
 	*clientFlags
 	concurrency             int
 	contentType, resumePath string
+	streamCheck             streamCheck
 }
 
 func newUploadCommand() *cobra.Command {
@@ -40,12 +41,15 @@ A directory stands for the files below it in lexical order, except hidden and
 empty ones and resume files. "-" is standard input. If an upload fails, its line
 is empty, the cause is on stderr, and the others continue.
 
+A pipe ends in the same way if its producer fails, so it needs --size or --sha256,
+or else --unverified-stream.
+
 An interrupt aborts the upload of a stream, and lets those of files finish, for up
 to 10 s. With --resume, the same command then uploads only the remaining and the
 modified files, and prints every ID that matches its file and is readable.`,
 		Example: `  coralreel upload clip.mp4
   coralreel upload --resume clips.progress --json clips/ > uploaded.jsonl
-  ffmpeg -i raw.mov -f webm - | coralreel upload -
+  curl -f "$URL" | coralreel upload --sha256 "$DIGEST" -
   coralreel upload --endpoint https://videos.example.com --token "$TOKEN" *.mp4`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: flags.runUpload,
@@ -55,6 +59,7 @@ modified files, and prints every ID that matches its file and is readable.`,
 		"number of simultaneous uploads (default 16, or up to 128 for small files)")
 	command.Flags().StringVar(&flags.contentType, "content-type", "", "media `TYPE` (default: detected from the bytes)")
 	command.Flags().StringVar(&flags.resumePath, "resume", "", "record each upload in `FILE`, and skip those that it has")
+	flags.streamCheck.addFlags(command)
 	return command
 }
 
@@ -89,7 +94,7 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 		return err
 	}
 	defer cluster.Close()
-	files, err := collectUploadFiles(command, arguments, flags.resumePath)
+	files, err := collectUploadFiles(command, arguments, flags.resumePath, &flags.streamCheck)
 	if err != nil {
 		return err
 	}

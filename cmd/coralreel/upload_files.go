@@ -70,7 +70,7 @@ func (files uploadFiles) Close() {
 
 // collectUploadFiles checks every argument before anything is uploaded. The
 // caller closes the result.
-func collectUploadFiles(command *cobra.Command, arguments []string, resumePath string) (files uploadFiles, err error) {
+func collectUploadFiles(command *cobra.Command, arguments []string, resumePath string, check *streamCheck) (files uploadFiles, err error) {
 	defer func() {
 		if err != nil {
 			files.Close()
@@ -88,7 +88,7 @@ func collectUploadFiles(command *cobra.Command, arguments []string, resumePath s
 			fmt.Fprintf(command.ErrOrStderr(), "coralreel: skipping %q: the resume file\n", argument)
 			continue
 		}
-		expanded, err := expandUploadArgument(command, argument)
+		expanded, err := expandUploadArgument(command, argument, check)
 		files = append(files, expanded...)
 		if err != nil {
 			return files, err
@@ -100,15 +100,15 @@ func collectUploadFiles(command *cobra.Command, arguments []string, resumePath s
 	if len(files) == 0 {
 		return nil, newUsageError("--resume=%q is the only argument: there is nothing to upload", resumePath)
 	}
-	return files, nil
+	return files, check.checkApplied()
 }
 
-func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles, error) {
+func expandUploadArgument(command *cobra.Command, argument string, check *streamCheck) (uploadFiles, error) {
 	if argument == standardStreamName {
 		if isTerminal(command.InOrStdin()) {
 			return nil, newUsageError("standard input is a terminal: pipe a video into it, or name a file")
 		}
-		return spoolStream(command.Context(), argument, command.InOrStdin())
+		return check.spoolVerified(command.Context(), argument, command.InOrStdin())
 	}
 	info, err := os.Stat(argument)
 	switch {
@@ -124,7 +124,7 @@ func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles,
 		return nil, err
 	}
 	defer stream.Close()
-	return spoolStream(command.Context(), argument, stream)
+	return check.spoolVerified(command.Context(), argument, stream)
 }
 
 // listDirectoryFiles follows symbolic links to files, but not to subdirectories. It reports what it skips to notices.

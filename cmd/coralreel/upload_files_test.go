@@ -34,7 +34,7 @@ func TestInterruptedStreamHasNoGracePeriod(t *testing.T) {
 		<-request.Context().Done()
 	})
 	root := newRootCommand()
-	root.SetArgs([]string{"upload", "-"})
+	root.SetArgs([]string{"upload", "--unverified-stream", "-"})
 	root.SetIn(strings.NewReader("a prefix"))
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)

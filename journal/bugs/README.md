@@ -403,6 +403,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`upload` and `download` used other files than those named](clients/command-line-paths.md)
 - [Four commands' faults with streams and signals](clients/commands-mishandled-their-streams.md)
 - [Commands refused or misread ordinary input](clients/commands-misread-ordinary-input.md)
+- [A failed pipeline published a truncated video](clients/failed-pipeline-published-a-prefix.md)
 - [A full resume file lost the IDs of stored videos](clients/full-resume-file-lost-ids.md)
 - [A hangup lost the IDs of uploads in progress](clients/hangup-duplicated-uploads.md)
 - [A source whose `Seek` does nothing uploaded a suffix](clients/inert-seek.md)
