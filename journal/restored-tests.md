@@ -71,4 +71,14 @@ With additions forced into that cell, 200 seeds passed, and 48 of their attempts
 
 The earlier `TestStalledHolderCostsReadsLittle` failed by chance because a video's hash selects its remote region. With some seeds, fewer than two of the four large videos asked the stalled holder,
 so the "two late reads" had not happened. All four now ask it, and so does the video of the last three reads, which earlier met only one of the two remote slots.
-The unselected videos remain as a second case. It always runs with seed 1 on a ready cluster, because about one in five other seeds fails it for that reason.
+The unselected videos remain as a second case, which first ran only with seed 1, because about one in five other seeds fails it for that reason.
+
+## A fourth review
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| `TestStalledHolderCostsReadsLittle` | Its unselected videos ran with one seed | They run with every seed. The 300 ms always apply, and the last read's 130 ms if two large reads have asked the holder. It passed 90 of 90 seeds |
+| `TestRebuiltDatabaseFreesAFullStore` | A second round of collection let it pass if the first always failed | One round must leave one extent. It passed 67 of 67 seeds, and seed 726250721 |
+
+A first version counted every call to the stalled holder, and failed 6 of 42 seeds, which CI now runs. In those traced, up to three small reads and one large one were late, and the next read still asked the holder.
+So late small reads do not make a resolver skip a remote holder: each pays a second round trip. That is open.

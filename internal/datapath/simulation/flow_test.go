@@ -3,8 +3,10 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,38 +122,41 @@ func (cluster *cluster) prepareLatencyEstimates(gateway, holder *node, selectsVi
 
 func TestStalledHolderCostsReadsLittle(t *testing.T) {
 	t.Parallel()
-	slots := []int{0, 3, 5, 10}
-	t.Run("selectsVideos=true", func(t *testing.T) {
-		for _, slot := range slots {
-			simulateWideStripe(t, func(cluster *cluster) { cluster.checkReadsWithStalledHolder(slot, true) })
-		}
-	})
-	// With some seeds, fewer than two unselected videos ask the holder, which is then not yet skipped in the last read.
-	// So this case has one schedule, which neither -seed nor -skip-ready-wait changes.
-	t.Run("selectsVideos=false", func(t *testing.T) {
-		for _, slot := range slots {
-			runSimulationWithSeed(t, 1, getWideStripeSettings(), func(cluster *cluster) {
-				cluster.waitUntilReady()
-				cluster.checkReadsWithStalledHolder(slot, false)
-			})
-		}
-	})
+	for _, selectsVideos := range []bool{true, false} {
+		t.Run(fmt.Sprint("selectsVideos=", selectsVideos), func(t *testing.T) {
+			for _, slot := range []int{0, 3, 5, 10} {
+				simulateWideStripe(t, func(cluster *cluster) { cluster.checkReadsWithStalledHolder(slot, selectsVideos) })
+			}
+		})
+	}
 }
 
 func (cluster *cluster) checkReadsWithStalledHolder(slot int, selectsVideos bool) {
 	gateway, stalled := cluster.getSpareNode(0), cluster.getHolder(slot)
 	hot, colds := cluster.prepareLatencyEstimates(gateway, stalled, selectsVideos)
-	cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
+	var stalledCount atomic.Int64
+	cluster.delaySteps(time.Minute, func(current step) bool {
+		return isRequest(current, wire.ReadShards, stalled) && stalledCount.Add(1) > 0
+	})
 	if slot == 0 {
 		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
 		requireReadWithin(cluster, gateway, hot, 50*time.Millisecond)
 		return
 	}
+	lateLargeCount := 0
 	for _, cold := range colds[16:] {
+		previousCount := stalledCount.Load()
 		requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
+		if stalledCount.Load() > previousCount && cold.id.GetSizeBytes() > videoid.ChunkBytes {
+			lateLargeCount++
+		}
 	}
-	// After two late reads the resolver no longer counts on the holder.
-	for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 130 * time.Millisecond} {
+	// After two late large reads the resolver no longer counts on the holder. Fewer unselected ones may have asked a remote holder.
+	lastLimit := 130 * time.Millisecond
+	if !selectsVideos && stalled.region != gateway.region && lateLargeCount < 2 {
+		lastLimit = 300 * time.Millisecond
+	}
+	for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, lastLimit} {
 		time.Sleep(2 * rebuild.RetentionPeriod)
 		requireReadWithin(cluster, gateway, colds[1], limit)
 	}

@@ -61,11 +61,11 @@ func TestRebuiltDatabaseFreesAFullStore(t *testing.T) {
 			return upload()
 		})
 		rebuilt := f.openProcess(f.rebuildWith(f.videos, RebuildOptions{}, nil))
-		// A round that meets the takeover's change of the markers fails, and the maintenance loop starts the next one.
+		// A round that meets the takeover's change of the markers fails, but only after it has freed the space.
 		if _, err := rebuilt.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay+time.Minute), rebuilt.commitEmptyBatch); err != nil {
 			requireError(t, err, errRetiredMarker)
-			rebuilt.collectWithoutDelay()
 		}
+		requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 1)
 		rebuilt.requireText("key", "new")
 		rebuilt.submitRequest(buildDelete("key"), nil)
 	})
