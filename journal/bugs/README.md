@@ -464,6 +464,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## The S3 gateway
 
+- [A cold object in parts of 2 MiB read 4.5 times slower than in one](s3/cold-parts-were-read-in-sequence.md)
 - [Commands of `coralreel-s3` succeeded without their effect](s3/commands-misread-their-input.md)
 - [Two rotations of a read key at once lost one](s3/concurrent-rotations-lost-a-read-key.md)
 - [A conditional upload in parts replaced the object](s3/conditions-were-dropped.md)
