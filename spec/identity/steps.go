@@ -14,7 +14,16 @@ type stepper struct {
 
 func (s stepper) addStep(label string, change func(next *state)) {
 	next := s.from
-	if change(&next); next != s.from {
+	change(&next)
+	for index := range next.processes {
+		// These fields no longer affect any step, and clearing them merges equivalent states.
+		own := &next.processes[index]
+		own.isWriting = own.isWriting && next.write.isActive
+		if next.getStatus(index) == statusSuperseded {
+			own.round = operation{}
+		}
+	}
+	if next != s.from {
 		s.visit(label, next)
 	}
 }
@@ -34,6 +43,9 @@ func (s stepper) listSteps() {
 		s.addStep("a gateway starts a lookup", func(next *state) { next.lookup = operation{isActive: true, epoch: next.epoch} })
 	}
 	for index, own := range s.from.processes {
+		if index == diskSetCount-1 && s.from.epoch == 0 {
+			continue // The two replacements are interchangeable, so the second one starts after a commit.
+		}
 		for epoch := own.epoch + 1; epoch <= s.from.epoch; epoch++ {
 			s.addStep(fmt.Sprintf("process %d installs epoch %d", index, epoch), func(next *state) { s.installMap(next, index, epoch) })
 		}
@@ -132,7 +144,7 @@ func (s stepper) listCommitSteps(index int) {
 // listRoundSteps lets unsynced disks catch up. Their own slot is missing, so both others must answer.
 func (s stepper) listRoundSteps(index int) {
 	own := s.from.processes[index]
-	if own.isSynced {
+	if own.isSynced || s.from.getStatus(index) == statusSuperseded {
 		return
 	}
 	s.addStep(fmt.Sprintf("process %d starts a round", index), func(next *state) {
