@@ -1012,6 +1012,7 @@ components:
                   cell: *count
                   version: {type: string}
                   newest_format_version: &newestFormatVersion {type: integer, description: "The highest that the process supports. Absent if it is silent"}
+                  uncommitted: {type: boolean, description: "The map does not name its disks yet, so it counts as lost"}
                   unconfirmed_copy: {type: boolean, description: "Its directories are copies, and it has not caught up since"}
                   safe_to_stop: {type: boolean, description: "Without this machine no video is at risk and writes continue, and the node can restart"}
                   unsafe_to_stop_reason: {type: string, description: "Why writes would fail without the node, or why it could not serve after a restart"}

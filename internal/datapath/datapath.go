@@ -125,6 +125,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.Local, err = localstore.Open(localstore.Options{
 		Blobs: options.Store, Network: network, Clock: options.Clock, Logger: options.Logger, HeadLayout: options.HeadLayout,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
+		CheckFence:      options.CheckFence,
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
 		OnSuperseded:      node.feed.MarkDataStale,
 		GetPinDigest:      func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
@@ -194,7 +195,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	peer.HandleOnLoop(network, wire.Ping, node.handlePing)
 	peer.Handle(network, wire.VerifyReplicas, node.handleVerifyReplicas)
-	node.closeCacheIfRemoved()
+	node.closeCacheIfExcluded()
 	node.announceReplayedTombstones()
 	return node, nil
 }
@@ -231,7 +232,7 @@ func (node *Node) SetScrubInterval(interval time.Duration) { node.repairer.SetSc
 // HandleMapChange must be called after each new map is installed.
 func (node *Node) HandleMapChange(previous *clustermap.Map) {
 	view := node.Network.GetView()
-	node.closeCacheIfRemoved() // FollowMap may wait for a disk.
+	node.closeCacheIfExcluded() // FollowMap may wait for a disk.
 	node.Local.Groups.FollowMap(view)
 	node.feed.HandleMapChange()
 	// Most changes to a large cluster concern other cells.

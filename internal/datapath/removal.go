@@ -6,26 +6,35 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
-// A removed node is not told of deletions, so it must serve nothing. Removal is final. It closes the
+// A removed node or a superseded process is not told of deletions, so it must serve nothing. Both states are final. It closes the
 // cache, which then misses for good, so only the paths of a miss need a check.
 
 // ErrRemoved is the answer of a node that has been removed from the cluster.
 var ErrRemoved = errors.New("this node has been removed from the cluster: use another node")
 
-// CheckMembership returns ErrRemoved once the node's map lists it as removed, and otherwise the result of Options.CheckFence.
-// It closes the cache first, because HandleMapChange runs after the map is installed, and no cache hit may follow that error.
-func (node *Node) CheckMembership() error {
-	if view := node.Network.GetView(); view.Nodes[view.Self].State == clustermap.StateRemoved {
-		node.Cache.Close()
-		return ErrRemoved
+// CheckMembership returns ErrRemoved or peer.ErrSuperseded once the node's map says so, and otherwise the result of Options.CheckFence.
+func (node *Node) CheckMembership() error { return cmp.Or(node.checkExclusion(), node.CheckFence()) }
+
+// checkExclusion closes the cache before it fails, because HandleMapChange runs after the map is installed, and no cache hit may
+// follow that error.
+func (node *Node) checkExclusion() (err error) {
+	switch view := node.Network.GetView(); {
+	case view.Nodes[view.Self].State == clustermap.StateRemoved:
+		err = ErrRemoved
+	case view.GetIdentityStatus() == clustermap.IdentitySuperseded:
+		err = peer.ErrSuperseded
+	default:
+		return nil
 	}
-	return node.CheckFence()
+	node.Cache.Close()
+	return err
 }
 
-func (node *Node) closeCacheIfRemoved() {
-	if errors.Is(node.CheckMembership(), ErrRemoved) {
+func (node *Node) closeCacheIfExcluded() {
+	if node.checkExclusion() != nil {
 		node.resolver.DropAllRebuilt()
 	}
 }

@@ -121,7 +121,7 @@ func (process *process) run(ctx context.Context) (err error) {
 		RaiseDiskVersion:   store.RaiseFormatVersion,
 		MeasureStoredBytes: func() int64 { return sumLiveBytes(store.GetUsage()) },
 		CountUploads:       func() int64 { return process.dataPath.Load().GetUploadCount() },
-		GetDiskID:          func() uint64 { return process.dataPath.Load().Local.Groups.GetDiskID() },
+		GetIdentity:        process.getIdentity,
 		MeasureFreeBytes:   func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {
 		return err
@@ -196,6 +196,7 @@ func (process *process) run(ctx context.Context) (err error) {
 	background.Go(func() {
 		process.scheduling.Run(dataPathCtx, func(err error) { process.logger.Warn("cannot measure the scheduling delay", "error", err) })
 	})
+	background.Go(func() { process.disconnectOnceSuperseded(dataPathCtx) })
 	background.Go(func() { process.agent.Run(dataPathCtx, process.transport) })
 	return process.serveListeners(ctx, listeners)
 }

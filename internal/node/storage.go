@@ -49,10 +49,12 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if os.Getenv("GOGC") == "" {
 		storeOptions.SetGCPercent = debug.SetGCPercent
 	}
+	var hasFormatted bool
 	if options.FormatEmpty {
-		options.Replace, err = process.formatEmptyDirectories(storeOptions)
+		hasFormatted, err = process.formatEmptyDirectories(storeOptions)
+		options.Replace = hasFormatted
 	} else {
-		err = formatStore(storeOptions, options)
+		hasFormatted, err = formatStore(storeOptions, options)
 	}
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err != nil {
 		return nil, err
 	}
-	if err := process.recordOrigin(store, options); err != nil {
+	if err := process.recordOrigin(store, options, hasFormatted); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	process.metrics.MustRegister(blobstore.NewDiskCollector(store))
@@ -86,15 +88,18 @@ func raiseThreadLimit(volumeCount int) {
 
 // recordOrigin records what this machine knows about lost writes: the operator's flag, and whether
 // the volumes are copies. What it cannot know, its peers detect (localstore.SequenceTable).
-func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions) error {
+func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions, hasFormatted bool) error {
 	recordedBirthTimes, err := store.GetValue(birthTimesName)
+	isCopy := store.HasCopiedVolume() || !hasBirthTimes(store.ListHealthyDirectories(), recordedBirthTimes)
 	switch {
 	case err != nil:
 	case options.Initialize:
 		err = localstore.MarkNew(store)
+	case options.Replace && hasFormatted && !isCopy:
+		err = localstore.MarkUnsynced(store) // Any disk that remains has the identity.
 	case options.Replace:
-		err = localstore.MarkUnsynced(store)
-	case store.HasCopiedVolume() || !hasBirthTimes(store.ListHealthyDirectories(), recordedBirthTimes):
+		err = localstore.MarkReplaced(store)
+	case isCopy:
 		process.logger.Warn("the storage directories are copies, so this node catches up before it counts")
 		err = localstore.MarkCopied(store)
 	}
@@ -134,24 +139,24 @@ func (process *process) formatEmptyDirectories(storeOptions blobstore.Options) (
 	return formattedCount > 0, nil
 }
 
-func formatStore(storeOptions blobstore.Options, options RunOptions) error {
+func formatStore(storeOptions blobstore.Options, options RunOptions) (hasFormatted bool, err error) {
 	if options.Initialize {
 		formattedCount, err := blobstore.CountFormatted(storeOptions)
 		if err != nil {
-			return err
+			return false, err
 		}
 		if formattedCount > 0 {
-			return errors.New("--initialize is for the first start only, and this node's directories are already formatted: start without it")
+			return false, errors.New("--initialize is for the first start only, and this node's directories are already formatted: start without it")
 		}
 	}
 	if options.Initialize || options.Replace {
 		if err := blobstore.CheckDirectories(storeOptions); err != nil {
-			return err
+			return false, err
 		}
-		_, err := blobstore.Format(storeOptions)
-		return err
+		formattedCount, err := blobstore.Format(storeOptions)
+		return formattedCount > 0, err
 	}
-	return nil
+	return false, nil
 }
 
 func readMap(path string) (*clustermap.Map, error) {

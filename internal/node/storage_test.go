@@ -30,7 +30,8 @@ func newStorageFixture(t *testing.T) storageFixture {
 		FastDirectories:     []string{filepath.Join(directory, "data/fast")},
 		CapacityDirectories: []string{filepath.Join(directory, "data/capacity")},
 	}}
-	fixture.requireSuccess(formatStore(fixture.options, RunOptions{Initialize: true}))
+	_, err := formatStore(fixture.options, RunOptions{Initialize: true})
+	fixture.requireSuccess(err)
 	if blobstore.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {
 		t.Skip("the file system records no birth times")
 	}
@@ -56,7 +57,7 @@ func (fixture storageFixture) withStore(action func(*blobstore.DiskStore)) {
 // runNode starts and stops the node, and reports whether it still claims to have lost no write.
 func (fixture storageFixture) runNode(options RunOptions) (isOriginal bool) {
 	fixture.withStore(func(store *blobstore.DiskStore) {
-		fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options))
+		fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options, false))
 		groups, err := store.GetValue("groups")
 		fixture.requireSuccess(err)
 		isOriginal = groups != nil && !strings.Contains(string(groups), `"is_replaced":true`)

@@ -2,7 +2,7 @@
 //
 // The model has one record and one group of three slots, and its fault budget is one machine. So two acknowledgements are
 // durable, and two synced answers are a read quorum. The first slot has three sets of disks, which all keep running: the
-// original ones and two replacements. Any call to that slot may reach any of them, as with outdated DNS entries.
+// original ones and up to two replacements. Any call to that slot may reach any of them, as with outdated DNS entries.
 package identity
 
 import (
@@ -10,12 +10,11 @@ import (
 	"math/bits"
 )
 
-// Guard is a rule of the protocol that Search can omit.
+// Guard is a rule of the protocol that a Model can omit.
 type Guard string
 
 // The guards. spec/README.md names the production function of each.
 const (
-	NoGuard                      Guard = ""
 	FormerDisksDoNotAcknowledge  Guard = "FormerDisksDoNotAcknowledge"
 	PendingDisksDoNotAcknowledge Guard = "PendingDisksDoNotAcknowledge"
 	FormerDisksDoNotAnswer       Guard = "FormerDisksDoNotAnswer"
@@ -27,6 +26,12 @@ const (
 	CommitComparesEpoch          Guard = "CommitComparesEpoch"
 	FormerDisksDoNotPropose      Guard = "FormerDisksDoNotPropose"
 )
+
+// Model selects what Search explores.
+type Model struct {
+	OmittedGuard         Guard
+	HasSecondReplacement bool
+}
 
 const (
 	// The processes below diskSetCount hold the first slot. Each later one holds a slot of its own.

@@ -1,13 +1,16 @@
 package identity
 
 import (
+	"flag"
 	"strings"
 	"testing"
 )
 
+var isLarge = flag.Bool("large", false, "add a second replacement, which takes minutes and several GB")
+
 func TestFormerProcessCostsNoAcknowledgedRecord(t *testing.T) {
 	t.Parallel()
-	result := Search(NoGuard)
+	result := Search(Model{HasSecondReplacement: *isLarge})
 	t.Logf("stateCount=%d", result.StateCount)
 	if result.Violation != "" {
 		t.Errorf("%s after: %s", result.Violation, strings.Join(result.Trace, "; "))
@@ -21,7 +24,7 @@ func TestEachOmittedGuardViolatesAnInvariant(t *testing.T) {
 		CommitRaisesVersion, CommitWithdrawsClaims, CommitEndsRound, CommitComparesEpoch, FormerDisksDoNotPropose,
 	} {
 		t.Run(string(guard), func(t *testing.T) {
-			result := Search(guard)
+			result := Search(Model{OmittedGuard: guard})
 			if result.Violation == "" {
 				t.Errorf("no violation in stateCount=%d", result.StateCount)
 			}

@@ -11,8 +11,8 @@ type Result struct {
 	Trace []string
 }
 
-// Search visits the reachable states without the omitted guard in breadth-first order, until one violates an invariant.
-func Search(omitted Guard) Result {
+// Search visits the reachable states of model in breadth-first order, until one violates an invariant.
+func Search(model Model) Result {
 	type visit struct {
 		state       state
 		parentIndex int
@@ -28,7 +28,7 @@ func Search(omitted Guard) Result {
 			slices.Reverse(result.Trace)
 			return result
 		}
-		stepper{omitted: omitted, from: visits[index].state, visit: func(label string, next state) {
+		stepper{Model: model, from: visits[index].state, visit: func(label string, next state) {
 			if !isVisited[next] {
 				isVisited[next] = true
 				visits = append(visits, visit{next, index, label})

@@ -7,9 +7,9 @@ import (
 
 // stepper lists the successors of one state.
 type stepper struct {
-	omitted Guard
-	from    state
-	visit   func(label string, next state)
+	Model
+	from  state
+	visit func(label string, next state)
 }
 
 func (s stepper) addStep(label string, change func(next *state)) {
@@ -43,7 +43,7 @@ func (s stepper) listSteps() {
 		s.addStep("a gateway starts a lookup", func(next *state) { next.lookup = operation{isActive: true, epoch: next.epoch} })
 	}
 	for index, own := range s.from.processes {
-		if index == diskSetCount-1 && s.from.epoch == 0 {
+		if index == diskSetCount-1 && (s.from.epoch == 0 || !s.HasSecondReplacement) {
 			continue // The two replacements are interchangeable, so the second one starts after a commit.
 		}
 		for epoch := own.epoch + 1; epoch <= s.from.epoch; epoch++ {
@@ -66,8 +66,8 @@ func (s stepper) installMap(next *state, index int, epoch uint8) {
 	own.epoch = epoch
 	if index < diskSetCount && next.getStatus(index) == statusCurrent {
 		own.committedAt = epoch + 1
-		own.isSynced = own.isSynced && s.omitted == CommitWithdrawsClaims
-		if s.omitted != CommitEndsRound {
+		own.isSynced = own.isSynced && s.OmittedGuard == CommitWithdrawsClaims
+		if s.OmittedGuard != CommitEndsRound {
 			own.round = operation{}
 		}
 	}
@@ -75,20 +75,20 @@ func (s stepper) installMap(next *state, index int, epoch uint8) {
 
 // receiveCall lets a process fetch the caller's map.
 func (s stepper) receiveCall(next *state, index int, epoch uint8) {
-	if s.omitted != ReceiverCatchesUp {
+	if s.OmittedGuard != ReceiverCatchesUp {
 		s.installMap(next, index, epoch)
 	}
 }
 
 func (s stepper) isUnchangedSince(own process, epoch uint8) bool {
-	return own.epoch <= epoch || s.omitted == CommitRaisesVersion
+	return own.epoch <= epoch || s.OmittedGuard == CommitRaisesVersion
 }
 
 // isCounted reports whether the answer of a process counts for a caller with the map of epoch.
 func (s stepper) isCounted(next *state, index int, epoch uint8, formerGuard, pendingGuard Guard) bool {
 	status := next.getStatus(index)
 	return s.isUnchangedSince(next.processes[index], epoch) &&
-		(status != statusSuperseded || s.omitted == formerGuard) && (status != statusPending || s.omitted == pendingGuard)
+		(status != statusSuperseded || s.OmittedGuard == formerGuard) && (status != statusPending || s.OmittedGuard == pendingGuard)
 }
 
 func (s stepper) listWriteSteps(index int) {
@@ -131,8 +131,8 @@ func (s stepper) listLookupSteps(index int) {
 // listCommitSteps lets the controllers commit the proposal that a process makes under its own map.
 func (s stepper) listCommitSteps(index int) {
 	status := s.from.getStatus(index)
-	proposes := status == statusPending || status == statusSuperseded && s.omitted == FormerDisksDoNotPropose
-	isProposalCurrent := s.from.processes[index].epoch == s.from.epoch || s.omitted == CommitComparesEpoch
+	proposes := status == statusPending || status == statusSuperseded && s.OmittedGuard == FormerDisksDoNotPropose
+	isProposalCurrent := s.from.processes[index].epoch == s.from.epoch || s.OmittedGuard == CommitComparesEpoch
 	if proposes && isProposalCurrent && s.from.epoch < maxEpoch {
 		s.addStep(fmt.Sprintf("the controllers commit process %d", index), func(next *state) {
 			next.epoch++

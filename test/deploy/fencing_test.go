@@ -136,33 +136,15 @@ func startForwarder(t *testing.T, target *atomic.Pointer[string]) string {
 	return listener.Addr().String()
 }
 
-// The former process keeps running, with all its connections, and the map does not change.
+// The former process keeps running, with all its connections, and the node's address does not change.
 func TestNodeThatWasReplacedUnderItsAddressStopsServing(t *testing.T) {
 	t.Parallel()
 	cluster, video := deployWithCachedVideo(t, testcluster.Options{})
 	former := cluster.Nodes[1]
 	var target atomic.Pointer[string]
 	target.Store(&former.RPCAddress)
-	change := fmt.Sprintf(`{"apply":true,"set_addresses":[{"name":%[1]q,"machine":%[1]q,"address":%q,"url":%q,"admin_url":%q}]}`,
-		former.Name, startForwarder(t, &target), former.URL, former.AdminURL)
-	testcluster.WaitUntil(t, "the running node has the forwarder's address", func() error {
-		_, err := cluster.TrySend(testcluster.Request{
-			Method: http.MethodPost, URL: former.AdminURL + "/v1/cluster/changes", Token: cluster.GetToken("admin"), Body: []byte(change),
-		}, http.StatusOK)
-		return err
-	})
-	cluster.Run("cluster", "show", "--output-map", filepath.Join(former.ConfigDirectory, "bootstrap.map"))
-	cluster.WaitUntilHealthy()
-
-	cluster.Nodes = slices.Delete(cluster.Nodes, 1, 2)
-	replacement := cluster.AppendNode(former.Name, former.Region)
-	replacement.ExtraArguments = []string{
-		"--set=storage.fast_directories=" + t.TempDir(), "--set=storage.capacity_directories=" + t.TempDir(),
-		"--set=network.listen_address=" + replacement.RPCAddress, "--set=http.listen_address=" + replacement.Address,
-		"--set=admin.listen_address=" + replacement.AdminAddress,
-	}
-	t.Cleanup(replacement.Kill)
-	replacement.Format("--replace")
+	setAddresses(t, cluster, former, startForwarder(t, &target), "")
+	replacement := formatReplacement(t, cluster, former)
 	target.Store(&replacement.RPCAddress)
 	cluster.Start(replacement)
 	waitUntilFenced(t, cluster, former, video, "another process runs at its new address")
@@ -170,12 +152,8 @@ func TestNodeThatWasReplacedUnderItsAddressStopsServing(t *testing.T) {
 
 	replacement.Kill()
 	target.Store(&former.RPCAddress)
-	testcluster.WaitUntil(t, "the former process exits once it has the address again", func() error {
-		if !strings.Contains(former.ReadLog(), "start it with --replace") {
-			return fmt.Errorf("node=%s has not logged its exit", former.Name)
-		}
-		return nil
-	})
+	t.Log("the former process has the address again, and its disks lack writes")
+	waitUntilFenced(t, cluster, former, video, "start it with --replace")
 }
 
 // The former process is paused before the move, and may be the leader. Its replacement has a copy of its directory.

@@ -226,6 +226,10 @@ func TestDiagnose(t *testing.T) {
 			cluster.Nodes[0].Settings.Shared = map[string]string{"log.level": "info"}
 			cluster.Nodes[1].Settings.Shared = map[string]string{"log.level": "warn"}
 		}, VerdictHealthy, "settings_drift", "No video is degraded", "cluster settings"},
+		{
+			"uncommitted disks", func(cluster *Cluster) { cluster.Nodes[0].IsUncommitted = true },
+			VerdictDegraded, "uncommitted_nodes", "count as lost", "controllers have a quorum",
+		},
 		{"routine work", func(cluster *Cluster) {
 			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
 		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},

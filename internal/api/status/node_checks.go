@@ -28,6 +28,11 @@ func listNodeChecks() (checks []check) {
 		},
 		{"full_nodes", "Full", VerdictDegraded, "No disk has space for an upload on %s.", freeSpaceStep, isFull},
 		{
+			"uncommitted_nodes", "Awaiting commit", VerdictDegraded, "The new disks of %s count as lost until the controllers commit them.",
+			"Make sure that the controllers have a quorum, and that one of them finds each new machine at its node's address.",
+			func(node *Node) bool { return node.IsUncommitted },
+		},
+		{
 			"down_nodes", "Marked down", VerdictHealthy, "No answer from %s for longer than repair.delay.",
 			"Start, replace or remove each node that is marked down.",
 			func(node *Node) bool { return !node.IsReachable && node.State == clustermap.StateDown.String() },

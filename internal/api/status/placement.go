@@ -82,7 +82,7 @@ func inspectPlacement(ctx context.Context, view peer.View, id videoid.ID) (Place
 			continue
 		}
 		reachesOtherRegion = reachesOtherRegion || view.Nodes[reply.Node].Region != view.Region
-		holding := reply.Response.Holdings[0]
+		holding := reply.Response.Holdings[0].AcceptUncommitted()
 		if holding.Status == wire.StatusDeleted {
 			return Placement{}, videoid.ErrDeleted
 		}

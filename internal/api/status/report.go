@@ -74,6 +74,7 @@ type nodeReport struct {
 	Report
 	Version           string `json:"version"`
 	IsUnconfirmedCopy bool   `json:"unconfirmed_copy,omitempty"`
+	IsUncommitted     bool   `json:"uncommitted,omitempty"`
 	IncompleteSlots   int    `json:"incomplete_slots,omitempty"` // They do not count toward a listing yet.
 	// PromotedCounts has the number of replicas of committed videos, by group.
 	PromotedCounts map[uint32]int         `json:"promoted_counts"`
@@ -189,6 +190,8 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 	usage := node.Local.Blobs.GetUsage()
 	report := nodeReport{PromotedCounts: map[uint32]int{}, NewestFormatVersion: clustermap.NewestFormatVersion}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
+	view := node.Network.GetView()
+	report.IsUncommitted = view.GetIdentityStatus() == clustermap.IdentityPending && !view.Nodes[view.Self].IsUnregistered
 	report.IncompleteSlots = node.Local.Groups.CountIncompleteSlots()
 	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()
 	report.Report = Report{

@@ -88,6 +88,8 @@ type Node struct {
 	IsSlow bool `json:"slow,omitempty"`
 	// IsUnconfirmedCopy means that its directories are copies, and that it has not caught up since.
 	IsUnconfirmedCopy bool `json:"unconfirmed_copy,omitempty"`
+	// IsUncommitted means that the map does not name its disks yet, so it counts as lost.
+	IsUncommitted bool `json:"uncommitted,omitempty"`
 	// NewestFormatVersion is that of its release. It is 0 for a silent node.
 	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 	Report
@@ -180,8 +182,8 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
 			IsReachable: isReachable, IsSafeToStop: isSafeToStop(node.Machine), Report: report.Report,
-			IsSlow: isSlow[member],
-			Cell:   node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
+			IsSlow: isSlow[member], IsUncommitted: report.IsUncommitted,
+			Cell: node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
 			NewestFormatVersion: report.NewestFormatVersion,
 		})
 	}

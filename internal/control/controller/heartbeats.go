@@ -37,6 +37,7 @@ type heartbeatRecord struct {
 	storedBytes int64
 	uploadCount int64
 	diskID      uint64
+	proposal    *clustermap.IdentityProposal
 }
 
 // moveReport is a move end and the node that reported it.
@@ -60,7 +61,7 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 		}
 		table.nodes[index] = heartbeatRecord{
 			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, uploadCount: heartbeat.UploadCount,
-			freeBytes: heartbeat.FreeBytes, storedBytes: heartbeat.StoredBytes, diskID: heartbeat.DiskID,
+			freeBytes: heartbeat.FreeBytes, storedBytes: heartbeat.StoredBytes, diskID: heartbeat.DiskID, proposal: heartbeat.Proposal,
 		}
 	}
 	return protocol.HeartbeatReply{Epoch: current.Epoch, IsRelayed: time.Since(table.polledAt) < relayWindow}
@@ -129,6 +130,19 @@ func (t *heartbeatTable) collectDiskIDs(current *clustermap.Map) map[clustermap.
 		}
 	}
 	return diskIDs
+}
+
+// collectProposals returns those of the responsive nodes that current accepts.
+func (t *heartbeatTable) collectProposals(current *clustermap.Map) map[clustermap.NodeIndex]clustermap.IdentityProposal {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	proposals := map[clustermap.NodeIndex]clustermap.IdentityProposal{}
+	for node, record := range t.nodes {
+		if record.proposal != nil && time.Since(record.receivedAt) <= liveness.HeartbeatWindow && current.AcceptsProposal(node, *record.proposal) {
+			proposals[node] = *record.proposal
+		}
+	}
+	return proposals
 }
 
 // takeSource returns, once, a peer that reported a newer map.

@@ -110,12 +110,15 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 	return l.commitMap(ctx, round.session, current, next)
 }
 
-// planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then registrations,
-// state changes, upload and gateway weights, move ends and deferred moves.
+// planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then identities,
+// registrations, state changes, upload and gateway weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if version := l.heartbeats.getHighestFormatVersion(); !current.AllowsFormat(version) {
 		l.logger.Warn("repeating the raise of the format version, which a recovery has lost", "format_version", version)
 		return current.RaiseFormatVersion(version), nil
+	}
+	if next := l.planIdentities(current, round); next != nil {
+		return next, nil
 	}
 	diskIDs := map[clustermap.NodeIndex]uint64{}
 	for _, reply := range round.replies {
@@ -165,6 +168,25 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))
 	return plan.Map, nil
+}
+
+// planIdentities returns nil unless round has proposals that current accepts.
+func (l *leader) planIdentities(current *clustermap.Map, round leaderRound) *clustermap.Map {
+	proposals := map[clustermap.NodeIndex]clustermap.IdentityProposal{}
+	for _, reply := range round.replies {
+		for node, proposal := range reply.Proposals {
+			// A replacement and its former process may report to different controllers.
+			if current.AcceptsProposal(node, proposal) && !proposals[node].IsReplacement {
+				proposals[node] = proposal
+			}
+		}
+	}
+	for node, proposal := range proposals {
+		if proposal.IsReplacement {
+			l.logger.Warn("committing the disks of a replaced node", "node", current.Nodes[node].Name, "disk_id", proposal.DiskID)
+		}
+	}
+	return current.CommitIdentities(proposals)
 }
 
 // planUploadWeights returns nil unless round has collected free space that calls for other weights.

@@ -48,6 +48,8 @@ type pollReply struct {
 	UploadCounts         map[clustermap.NodeIndex]int64  `json:"upload_counts,omitempty"`
 	DiskIDs              map[clustermap.NodeIndex]uint64 `json:"disk_ids,omitempty"` // only for the leader
 
+	Proposals map[clustermap.NodeIndex]clustermap.IdentityProposal `json:"proposals,omitempty"` // only for the leader
+
 	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0.
 	RequesterIncarnation uint64 `json:"requester_incarnation"`
 	IsUnused             bool   `json:"is_unused,omitempty"` // see identity.IsUnused
@@ -162,6 +164,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	if request.IsLeader {
 		c.heartbeats.recordLeaderPoll()
 		reply.MoveReports, reply.DiskIDs = reports, c.heartbeats.collectDiskIDs(current)
+		reply.Proposals = c.heartbeats.collectProposals(current)
 	}
 	if request.NeedsFreeBytes {
 		reply.FreeBytes, reply.StoredBytes, reply.UploadCounts = c.heartbeats.collectUsage()

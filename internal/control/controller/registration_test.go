@@ -35,7 +35,7 @@ func TestPlanShowsTheMovesThatTheRegistrationStarts(t *testing.T) {
 	round.replies = map[string]pollReply{"east-controller": {DiskIDs: map[clustermap.NodeIndex]uint64{node: 7, node + 1: 8}}}
 	registered, err := l.planNextMap(added, round)
 	testsupport.RequireSuccess(t, err)
-	if moveCount := membership.DescribeMap(registered).MoveCount; registered.Nodes[node].FirstDiskID != 7 || moveCount < gainedCount*9/10 {
+	if moveCount := membership.DescribeMap(registered).MoveCount; registered.Nodes[node].DiskID != 7 || moveCount < gainedCount*9/10 {
 		t.Errorf("node=%+v moveCount=%d, expected its registration and about %d moves", registered.Nodes[node], moveCount, gainedCount)
 	}
 	if next, err := l.planNextMap(registered, round); next != nil || err != nil {

@@ -69,6 +69,9 @@ func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *
 // and omits those of this machine, which are replaced together.
 func (a *Agent) samplePeers(current *clustermap.Map, caller rpc.Caller) []string {
 	peers, self := orderControllers(current, a.index), &current.Nodes[a.index]
+	if self.HasIdentity() {
+		return peers // Nodes no longer dial their callers.
+	}
 	countsByRegion := map[int]int{}
 	for _, isResponsive := range []bool{true, false} {
 		for offset := 1; offset < len(current.Nodes); offset++ {

@@ -49,11 +49,12 @@ type Options struct {
 	// ListDirectories returns the directories that each receive a copy of the map, and may return more later. The newest
 	// valid copy is used at startup. A missing directory is created if its parent exists. It may be nil.
 	ListDirectories    func() []string
-	MeasureFreeBytes   func() int64  // of the capacity tier; may be nil
-	CountUploads       func() int64  // as in protocol.Heartbeat; may be nil
-	GetDiskID          func() uint64 // as in protocol.Heartbeat; may be nil
-	CanStore           func() bool   // whether the node has a working capacity volume; nil: it has
-	MeasureStoredBytes func() int64  // as in mapstore.Options and protocol.Heartbeat
+	MeasureFreeBytes   func() int64 // of the capacity tier; may be nil
+	CountUploads       func() int64 // as in protocol.Heartbeat; may be nil
+	CanStore           func() bool  // whether the node has a working capacity volume; nil: it has
+	MeasureStoredBytes func() int64 // as in mapstore.Options and protocol.Heartbeat
+	// GetIdentity returns the identity of the node's disks, and what they propose under a map. If it is nil, they are the node's first.
+	GetIdentity func(*clustermap.Map) (clustermap.DiskIdentity, *clustermap.IdentityProposal)
 	// RaiseDiskVersion is as in mapstore.Options.
 	RaiseDiskVersion func(clustermap.FormatVersion) error
 	FileSystem       vfs.FS                // holds the directories; nil: the operating system's
@@ -72,7 +73,7 @@ type Agent struct {
 	measureFreeBytes   func() int64
 	measureStoredBytes func() int64
 	countUploads       func() int64
-	getDiskID          func() uint64
+	getIdentity        func(*clustermap.Map) (clustermap.DiskIdentity, *clustermap.IdentityProposal)
 
 	caller         atomic.Pointer[Transport]        // nil before Run
 	settings       atomic.Pointer[settings.Tracker] // nil before TrackSettings
@@ -89,10 +90,15 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	agent := &Agent{
 		name: options.NodeName, canStore: options.CanStore, measureFreeBytes: options.MeasureFreeBytes,
-		measureStoredBytes: options.MeasureStoredBytes, countUploads: options.CountUploads, getDiskID: options.GetDiskID, logger: options.Logger,
+		measureStoredBytes: options.MeasureStoredBytes, countUploads: options.CountUploads, getIdentity: options.GetIdentity, logger: options.Logger,
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
+	}
+	if agent.getIdentity == nil {
+		agent.getIdentity = func(*clustermap.Map) (clustermap.DiskIdentity, *clustermap.IdentityProposal) {
+			return clustermap.DiskIdentity{Origin: clustermap.OriginFirst}, nil
+		}
 	}
 	var directories []string
 	if options.ListDirectories != nil {
@@ -186,7 +192,12 @@ func (a *Agent) HandleRPC(ctx context.Context, request rpc.Incoming) ([]byte, er
 
 // Resolve returns the route to the node or controller named peer.
 func (a *Agent) Resolve(peer string) (rpc.Route, bool) {
-	return protocol.ResolveRoute(a.GetMap(), a.region, peer)
+	current := a.GetMap()
+	route, isKnown := protocol.ResolveRoute(current, a.region, peer)
+	if index, isNode := current.FindNode(peer); isNode {
+		route.HasIdentity = current.Nodes[index].HasIdentity()
+	}
+	return route, isKnown
 }
 
 func (a *Agent) getCaller() (Transport, error) {

@@ -14,8 +14,9 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
-// A node is the process that answers at its address in the map. Its peers refuse any other one (package rpc), which here
-// stops itself too. Nothing is stored: every start repeats the check, and disks that move to the address serve again.
+// The controllers refuse a process that does not answer at its node's address (package rpc), as do the nodes until the map names
+// its disks. Such a process here stops itself too, which covers a clone with the same identity, and a node that has moved.
+// Nothing is stored: every start repeats the check, and disks that move to the address serve again.
 
 const (
 	// minCheckInterval separates the checks that refusals start.

@@ -12,7 +12,11 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
-const heartbeatTimeout = 1500 * time.Millisecond
+const (
+	heartbeatTimeout = 1500 * time.Millisecond
+	// proposalInterval replaces protocol.HeartbeatInterval while a replacement awaits its commit, because it counts as lost until then.
+	proposalInterval = 200 * time.Millisecond
+)
 
 // Run sends heartbeats and installs the maps that their replies announce, until ctx ends.
 func (a *Agent) Run(ctx context.Context, caller Transport) {
@@ -26,7 +30,7 @@ func (a *Agent) Run(ctx context.Context, caller Transport) {
 
 	go a.store.MaintainDiskVersion(ctx) // A stalled disk must not delay the shutdown, so nothing waits for it.
 	var measuredAt time.Time
-	for isActive := true; isActive; isActive = wait.SleepUntilTick(ctx, protocol.HeartbeatInterval) {
+	for isActive := true; isActive; isActive = wait.SleepUntilTick(ctx, a.getHeartbeatInterval()) {
 		// A failed disk has no free space. That measurement would outlast the failure, and keep the slots from returning.
 		if a.measureFreeBytes != nil && time.Since(measuredAt) >= protocol.FreeSpaceInterval && !a.cannotStore() && !a.isMeasuring.Swap(true) {
 			measuredAt = time.Now()
@@ -35,6 +39,13 @@ func (a *Agent) Run(ctx context.Context, caller Transport) {
 		a.store.RepeatFailedWrites()
 		a.sendHeartbeat(ctx, caller, announcements)
 	}
+}
+
+func (a *Agent) getHeartbeatInterval() time.Duration {
+	if _, proposal := a.getIdentity(a.GetMap()); proposal != nil && proposal.IsReplacement && a.fence.isHeartbeatAccepted.Load() {
+		return proposalInterval
+	}
+	return protocol.HeartbeatInterval
 }
 
 func (a *Agent) measureSpace() {
@@ -62,7 +73,7 @@ func (a *Agent) fetchAnnouncedMaps(ctx context.Context, announcements <-chan ann
 // sendHeartbeat tries the controllers in order of preference, until one relays the heartbeat to the leader.
 func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announcements chan<- announcement) {
 	current := a.GetMap()
-	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
+	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, CannotStore: a.cannotStore()}
 	heartbeat.FormatVersion = current.FormatVersion
 	heartbeat.ReservedGeneration = a.store.GetReservedGeneration()
 	heartbeat.FreeBytes = a.freeBytes.Load()
@@ -70,8 +81,11 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	if a.countUploads != nil {
 		heartbeat.UploadCount = a.countUploads()
 	}
-	if a.getDiskID != nil { // The controllers may await the ID under a newer map than current.
-		heartbeat.DiskID = a.getDiskID()
+	identity, proposal := a.getIdentity(current)
+	heartbeat.DiskID, heartbeat.Proposal = identity.ID, proposal // The controllers may await the ID under a newer map than current.
+	// Other disks than the map's know nothing of the node's records.
+	if current.GetIdentityStatus(a.index, identity) == clustermap.IdentityCurrent {
+		heartbeat.MoveEnds = a.selectMoveEnds(current)
 	}
 	isAccepted := false
 	defer func() { a.fence.isHeartbeatAccepted.Store(isAccepted) }()

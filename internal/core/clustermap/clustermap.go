@@ -100,9 +100,11 @@ type Node struct {
 	// IsUnregistered is set from the change that adds a node, or gives it new groups before its start, until the controllers
 	// have its heartbeat. Under such a map the node acknowledges no record.
 	IsUnregistered bool
-	// FirstDiskID is the disk ID in that heartbeat, or 0. No earlier disks of the node acknowledged a record of a group
-	// in which it has an unmoved slot.
-	FirstDiskID uint64
+	// DiskID names the node's disks if DiskEpoch is set. Otherwise it is the ID in that heartbeat, or 0, and no earlier disks
+	// of the node have acknowledged a record of a group in which it has an unmoved slot.
+	DiskID uint64
+	// DiskEpoch is the epoch of the map that committed DiskID, or 0. It needs FormatVersion4.
+	DiskEpoch Epoch
 	Endpoint
 	URL, AdminURL string
 }
@@ -126,7 +128,7 @@ type Group struct {
 	Cell         int
 	UploadWeight uint32 // share of new videos, relative to the other groups
 	Created      Epoch
-	// Version is the epoch at which any Slot.Node last changed. Ending a move
+	// Version is the epoch at which any Slot.Node, or the disks of a holder, last changed. Ending a move
 	// does not change it.
 	Version Epoch
 	// UnmovedSlots has slots whose Node is the same since Created, although another one has changed.
@@ -145,6 +147,15 @@ func (g *Group) GetUnmovedSlots() SlotSet {
 		return 1<<len(g.Slots) - 1
 	}
 	return g.UnmovedSlots
+}
+
+// RaiseVersion records that movedSlots get other holders at epoch.
+func (g *Group) RaiseVersion(epoch Epoch, movedSlots SlotSet) {
+	// Every node of the first map starts with that map. Other first holders may skip the map that creates their group.
+	if g.Created != FirstEpoch && g.Created != epoch {
+		g.UnmovedSlots = g.GetUnmovedSlots() &^ movedSlots
+	}
+	g.Version = epoch
 }
 
 // GetSlotsInRegion returns the part of Slots that lies in region.

@@ -171,8 +171,11 @@ func (d *decoder) readNode(node *Node) {
 		URL:      d.readString(),
 		AdminURL: d.readString(),
 	}
-	if node.State&firstDiskIDBit != 0 {
-		node.FirstDiskID = d.readUint(math.MaxUint64)
+	if node.State&diskIDBit != 0 {
+		node.DiskID = d.readUint(math.MaxUint64)
+	}
+	if node.State&diskEpochBit != 0 {
+		node.DiskEpoch = Epoch(d.readUint(math.MaxUint64))
 	}
 	node.ResumesDraining, node.IsUnregistered = node.State&resumesDrainingBit != 0, node.State&unregisteredBit != 0
 	node.State &^= nodeFlagBits

@@ -18,8 +18,8 @@ import (
 //	header       cluster ID, epoch, upload width, 3 region names, demotion paused (0 or 1)
 //	machines     list of: name
 //	nodes        list of: name, region, machine, cell, weight,
-//	             state | ResumesDraining<<2 | IsUnregistered<<3 | hasFirstDiskID<<4, address,
-//	             external address, URL, admin URL, then the first disk ID if hasFirstDiskID
+//	             state | ResumesDraining<<2 | IsUnregistered<<3 | hasDiskID<<4 | hasDiskEpoch<<5, address,
+//	             external address, URL, admin URL, then the disk ID if hasDiskID, and its epoch if hasDiskEpoch
 //	controllers  list of: name, region, address, external address, peer URL
 //	groups       list of: cell, upload weight | hasUnmovedSlots<<32, those if it has any, created,
 //	             version, SlotSet of the slots that differ from the base, and for each of those
@@ -41,8 +41,9 @@ const (
 
 	resumesDrainingBit NodeState = 1 << 2
 	unregisteredBit    NodeState = 1 << 3
-	firstDiskIDBit     NodeState = 1 << 4
-	nodeFlagBits                 = resumesDrainingBit | unregisteredBit | firstDiskIDBit
+	diskIDBit          NodeState = 1 << 4
+	diskEpochBit       NodeState = 1 << 5
+	nodeFlagBits                 = resumesDrainingBit | unregisteredBit | diskIDBit | diskEpochBit
 )
 
 func computeChecksum(data []byte) uint32 {
@@ -127,13 +128,19 @@ func (e *encoder) writeNode(_, node Node) {
 	if node.IsUnregistered {
 		node.State |= unregisteredBit
 	}
-	if node.FirstDiskID != 0 {
-		node.State |= firstDiskIDBit
+	if node.DiskID != 0 {
+		node.State |= diskIDBit
+	}
+	if node.HasIdentity() {
+		node.State |= diskEpochBit
 	}
 	e.writeUint(uint64(node.State))
 	e.writeStrings(node.Address, node.ExternalAddress, node.URL, node.AdminURL)
-	if node.FirstDiskID != 0 {
-		e.writeUint(node.FirstDiskID)
+	if node.DiskID != 0 {
+		e.writeUint(node.DiskID)
+	}
+	if node.HasIdentity() {
+		e.writeUint(uint64(node.DiskEpoch))
 	}
 }
 

@@ -66,5 +66,11 @@ func (m *Map) RaiseFormatVersion(version FormatVersion) *Map {
 	next := m.cloneSharingSlots()
 	next.Epoch++
 	next.FormatVersion = max(m.FormatVersion, version)
+	// A replacement may start with a bootstrap map from before the upgrade, under which it counts without a commit.
+	if !m.AllowsFormat(FormatVersion4) && next.AllowsFormat(FormatVersion4) {
+		for index := range next.Groups {
+			next.Groups[index].RaiseVersion(next.Epoch, 0)
+		}
+	}
 	return next
 }

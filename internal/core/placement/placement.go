@@ -237,15 +237,10 @@ func (p *Plan) recordDifferences(current *clustermap.Map) {
 		}
 	}
 	for index, group := range current.Groups {
-		// Every node of the first map starts with that map. Other first holders may skip the map that creates their group.
-		tracksUnmovedSlots := group.Created != clustermap.FirstEpoch && next.Groups[index].Created != next.Epoch
 		for slot, before := range group.Slots {
 			if after := next.Groups[index].Slots[slot]; after.Node != before.Node {
 				p.Moves = append(p.Moves, Move{Group: uint32(index), Slot: slot, From: before.Node, To: after.Node})
-				if tracksUnmovedSlots {
-					next.Groups[index].UnmovedSlots = next.Groups[index].GetUnmovedSlots().Without(slot)
-				}
-				next.Groups[index].Version = next.Epoch
+				next.Groups[index].RaiseVersion(next.Epoch, clustermap.SlotSet(0).With(slot))
 			}
 		}
 	}

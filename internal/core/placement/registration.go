@@ -34,7 +34,7 @@ func requireRegistration(current, next *clustermap.Map, isSilent map[clustermap.
 // mayBeUnstarted reports whether every slot of node is still moving to it. Such a node has no unmoved slot, so its registration
 // can claim only groups that are created later.
 func mayBeUnstarted(m *clustermap.Map, node clustermap.NodeIndex) bool {
-	return m.Nodes[node].FirstDiskID == 0 && !slices.ContainsFunc(m.GetNodeGroups(node), func(group uint32) bool {
+	return m.Nodes[node].DiskID == 0 && !slices.ContainsFunc(m.GetNodeGroups(node), func(group uint32) bool {
 		slot, isHolder := m.FindSlot(group, node)
 		return !isHolder || m.Groups[group].Slots[slot].Previous == clustermap.NoNode
 	})
@@ -45,7 +45,7 @@ func registerNodes(next *clustermap.Map, diskIDs map[clustermap.NodeIndex]uint64
 	for index := range next.Nodes {
 		node := &next.Nodes[index]
 		if diskID, hasReported := diskIDs[clustermap.NodeIndex(index)]; hasReported && node.IsUnregistered {
-			node.IsUnregistered, node.FirstDiskID = false, diskID
+			node.IsUnregistered, node.DiskID = false, diskID
 		}
 	}
 }

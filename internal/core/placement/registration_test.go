@@ -49,7 +49,7 @@ func TestAddedNodeIsRegisteredOnce(t *testing.T) {
 	first := placementtest.CreateMap(t, 3, 3)
 	grown, added := applyAndDecode(t, first, describeGrowth(first, 4)), clustermap.NodeIndex(len(first.Nodes))
 	registered := applyAndDecode(t, grown, placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{0: 5, added: 1 << 63}})
-	if nodes := registered.Nodes; nodes[added].IsUnregistered || nodes[0] != first.Nodes[0] || nodes[added].FirstDiskID != 1<<63 || !nodes[added+1].IsUnregistered {
+	if nodes := registered.Nodes; nodes[added].IsUnregistered || nodes[0] != first.Nodes[0] || nodes[added].DiskID != 1<<63 || !nodes[added+1].IsUnregistered {
 		t.Errorf("nodes=%+v, expected the registration of only node=%d", nodes, added)
 	}
 	repeated := applyAndDecode(t, registered, placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{added: 7}})

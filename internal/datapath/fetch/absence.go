@@ -57,7 +57,7 @@ func inspectSlots(
 ) (unreachableSlots clustermap.SlotSet, mayHaveRecord bool) {
 	options := peer.Options{Timeout: DiskTimeout}
 	for node, holding := range peer.InspectNodes(ctx, view, view.GetHolders(id.GetGroup(), slots), id, false, options) {
-		if holding == (wire.Holding{Status: wire.StatusOK}) {
+		if holding.AcceptUncommitted() == (wire.Holding{Status: wire.StatusOK}) {
 			continue
 		}
 		if holding.Status != wire.StatusUnreachable {

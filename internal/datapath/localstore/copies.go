@@ -35,7 +35,7 @@ func (local *Store) WaitUntilServing(ctx context.Context, ids ...videoid.ID) err
 }
 
 // ConfirmCopies tells every node that its copied disks, if any, lack no write. It returns the names of those
-// that did not answer.
+// that did not answer, or whose identity is not committed yet.
 func (local *Store) ConfirmCopies(ctx context.Context) (silentNames []string) {
 	view, requests := local.Network.GetView(), map[clustermap.NodeIndex]*wire.Empty{}
 	for index, node := range view.Nodes {
@@ -53,8 +53,11 @@ func (local *Store) ConfirmCopies(ctx context.Context) (silentNames []string) {
 }
 
 // HandleConfirmCopy serves wire.ConfirmCopy.
-func (local *Store) HandleConfirmCopy(_ context.Context, origin peer.Origin, _ *wire.Empty) (*wire.Empty, error) {
+func (local *Store) HandleConfirmCopy(ctx context.Context, origin peer.Origin, _ *wire.Empty) (*wire.Empty, error) {
 	if local.Groups.IsUnconfirmedCopy() {
+		if err := local.WaitForCommit(ctx); err != nil { // The commit would withdraw the confirmation.
+			return nil, err
+		}
 		local.Logger.Warn("an operator has confirmed that the copied storage directories are current", "gateway", origin.Name)
 		local.Groups.confirmCopy()
 	}

@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -24,7 +25,7 @@ func (local *Store) handleFindBytes(_ context.Context, _ peer.Origin, request *w
 		}
 		hasBytes, err := local.Blobs.HasBytes(id)
 		if err == nil && !hasBytes {
-			err = wire.ErrMissing
+			err = cmp.Or(local.checkIdentity(), wire.ErrMissing)
 		}
 		statuses[index] = wire.GetStatus(err)
 	}

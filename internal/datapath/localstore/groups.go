@@ -60,7 +60,10 @@ type storedGroups struct {
 type GroupTable struct {
 	store blobstore.Store
 	drops *dropFence
-	ready atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
+	// network has the identity, from the moment that the table accounts for it.
+	network         *peer.Network
+	isIdentitySaved atomic.Bool
+	ready           atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
 	// continued has the groups that the node served under the previous map too, whether or not they are still ready.
 	continued atomic.Pointer[map[uint32]struct{}]
 	// onIncomplete fires when ListIncompleteGroups may have gained a group.
@@ -68,7 +71,9 @@ type GroupTable struct {
 
 	mutex          sync.Mutex
 	stored         storedGroups
+	identity       clustermap.DiskIdentity
 	epoch          clustermap.Epoch // Of the last call of FollowMap.
+	replacedAt     clustermap.Epoch // Of the replacement's commit, if this process has seen it. No conclusion under an older map counts.
 	groups         []uint32         // Those in which the node is a current or a previous holder, ascending.
 	lossCount      uint64           // Counts calls of recordLossLocked, to reject comparisons that started before one.
 	saveErr        error            // Of the last save. Unless it is nil, the store has an earlier value of stored.
@@ -81,10 +86,13 @@ type GroupTable struct {
 // MarkNew records that store belongs to a node that has never held a record, so that a new cluster
 // starts without waiting for all of its nodes. The SequenceTable of any peer can refute the claim.
 func MarkNew(store blobstore.Store) error {
-	return saveGroups(store, storedGroups{Version: groupStateVersion})
+	if err := saveGroups(store, storedGroups{Version: groupStateVersion}); err != nil {
+		return err
+	}
+	return replaceIdentity(store, encodeIdentity(drawIdentity(clustermap.OriginFirst)))
 }
 
-// MarkUnsynced records that store may have lost writes, so that its node catches up before it counts.
+// MarkUnsynced records that store may have lost writes, so that its node catches up before it counts. It keeps the identity.
 func MarkUnsynced(store blobstore.Store) error {
 	value, err := store.GetValue(groupStateName)
 	if err == nil && value != nil {
@@ -96,16 +104,15 @@ func MarkUnsynced(store blobstore.Store) error {
 	return nil
 }
 
-// MarkCopied records that store is a copy of unknown age. Its node counts once it has caught up, or once
-// an operator has confirmed that the copy is current.
+// MarkCopied records that store is a copy of unknown age. It gets a new identity. After its commit, the node counts once it has
+// caught up, or once an operator has confirmed that the copy is current.
 func MarkCopied(store blobstore.Store) error {
 	stored, err := loadGroups(store)
-	hasNoClaims := stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0
-	if err != nil || hasNoClaims && stored.ReplacedDiskID == 0 {
+	if err != nil {
 		return err
 	}
-	if hasNoClaims || stored.UnregisteredDiskID != 0 {
-		return MarkUnsynced(store)
+	if stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 || stored.UnregisteredDiskID != 0 {
+		return MarkReplaced(store)
 	}
 	wasIntact := stored.WasIntactWhenCopied || len(stored.LossGroups) == 0
 	for group, state := range stored.Slots {
@@ -117,13 +124,16 @@ func MarkCopied(store blobstore.Store) error {
 	copied := storedGroups{
 		Version: groupStateVersion, Slots: stored.Slots, IsReplaced: true, WasIntactWhenCopied: wasIntact,
 	}
-	return clearValuesIfFull(store, saveGroups(store, copied))
+	if err := clearValuesIfFull(store, saveGroups(store, copied)); err != nil {
+		return err
+	}
+	return replaceIdentity(store, encodeIdentity(drawIdentity(clustermap.OriginReplacement)))
 }
 
-// clearValuesIfFull withdraws every claim of store if saveErr shows that there is no space to withdraw only some.
-func clearValuesIfFull(store blobstore.Store, saveErr error) error {
+// clearValuesIfFull withdraws every claim of store, and the values of names, if saveErr shows that there is no space to withdraw only some.
+func clearValuesIfFull(store blobstore.Store, saveErr error, names ...string) error {
 	if errors.Is(saveErr, blobstore.ErrFull) {
-		return store.ClearValues()
+		return store.ClearValues(names...)
 	}
 	return saveErr
 }
@@ -156,13 +166,16 @@ func saveGroups(store blobstore.Store, stored storedGroups) error {
 	return nil
 }
 
-func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*GroupTable, error) {
+func openGroupTable(store blobstore.Store, drops *dropFence, network *peer.Network) (*GroupTable, error) {
 	stored, err := loadGroups(store)
 	if err != nil {
 		return nil, err
 	}
-	stored.startRegistration(&view.Nodes[view.Self])
-	table := &GroupTable{store: store, drops: drops, stored: stored, onIncomplete: wait.NewTrigger()}
+	view := network.GetView()
+	table := &GroupTable{store: store, drops: drops, network: network, stored: stored, onIncomplete: wait.NewTrigger()}
+	if err := table.loadIdentity(&view.Nodes[view.Self]); err != nil {
+		return nil, err
+	}
 	table.stopServing()
 	table.FollowMap(view)
 	table.recordLostVolume()
@@ -173,7 +186,9 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 func (table *GroupTable) FollowMap(view peer.View) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	previousIdentity := table.identity
 	hasRegistered := table.followRegistrationLocked(view)
+	isReplacementCommitted := table.followIdentityLocked(view)
 	slots := map[uint32]SlotState{}
 	var syncedFormerGroups []uint32
 	ready, continued := maps.Clone(*table.ready.Load()), map[uint32]struct{}{}
@@ -185,7 +200,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 		}
 		slot, isHolder := view.FindSlot(group, view.Self)
 		if !isHolder {
-			if table.isSyncedLocked(group) {
+			if table.isSyncedLocked(group) && !isReplacementCommitted {
 				syncedFormerGroups = append(syncedFormerGroups, group)
 			}
 			continue
@@ -204,6 +219,10 @@ func (table *GroupTable) FollowMap(view peer.View) {
 			state.IsSynced, state.WasSyncedWhenCopied, state.MoveVersion = false, false, version
 			delete(ready, group)
 		}
+		if isReplacementCommitted {
+			state.IsSynced = false
+			delete(ready, group)
+		}
 		slots[group] = state
 	}
 	if table.isRemoved = view.Nodes[view.Self].State == clustermap.StateRemoved; table.isRemoved {
@@ -213,13 +232,18 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	table.continued.Store(&continued)
 	table.ready.Store(&ready)
 	table.epoch, table.groups = view.Epoch, groups
+	if isReplacementCommitted {
+		table.replacedAt = table.identity.CommittedAt
+		table.stored.LossGroups, table.stored.ReplacedDiskID = groups, 0
+	}
 	lossGroups := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return !table.stored.IsReplaced && !table.stored.hasLoss(group) })
 	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) ||
-		!slices.Equal(lossGroups, table.stored.LossGroups) || hasRegistered {
+		!slices.Equal(lossGroups, table.stored.LossGroups) || hasRegistered || table.identity != previousIdentity || !table.isIdentitySaved.Load() {
 		table.stored.Slots, table.stored.SyncedFormerGroups, table.stored.LossGroups = slots, syncedFormerGroups, lossGroups
 		table.onIncomplete.Fire()
 		table.saveLocked()
 	}
+	table.network.SetIdentity(table.identity)
 }
 
 // IsSynced reports whether this node, as the current or the previous holder of a slot, has lost no
@@ -227,6 +251,9 @@ func (table *GroupTable) FollowMap(view peer.View) {
 func (table *GroupTable) IsSynced(group uint32) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	if table.network.GetView().CheckIdentity() != nil {
+		return false
+	}
 	if _, hasSlot := table.stored.Slots[group]; (!hasSlot || !table.IsReady(group)) && table.areClaimsSuspendedLocked() {
 		return false
 	}
@@ -241,7 +268,9 @@ func (table *GroupTable) isSyncedLocked(group uint32) bool {
 // saveLocked persists the table, and reports whether it succeeded. retrySave repeats a failed save. The earlier value is
 // safe meanwhile, because the evidence against one of its claims is kept until the save has succeeded.
 func (table *GroupTable) saveLocked() (isSaved bool) {
-	table.saveErr = saveGroups(table.store, table.stored)
+	if table.saveErr = saveGroups(table.store, table.stored); table.saveErr == nil {
+		table.saveErr = table.saveIdentityLocked()
+	}
 	return table.saveErr == nil
 }
 
@@ -414,7 +443,8 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	table := observation.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if len(groups) == 0 || table.isRemoved || table.isUnregistered || table.generation != observation.generation {
+	if len(groups) == 0 || table.isRemoved || table.isUnregistered || table.generation != observation.generation ||
+		observation.view.Epoch < table.replacedAt {
 		return
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())

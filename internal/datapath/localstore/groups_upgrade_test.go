@@ -11,7 +11,7 @@ import (
 
 func TestUpgradeDuringMoveLeavesSlotIncomplete(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 3, 4)
-	view := peer.View{Map: clusterMap, Self: clusterMap.Groups[0].Slots[0].Node}
+	network := peer.NewNetwork(t.Context(), clusterMap.Groups[0].Slots[0].Node, staticMapSource{current: clusterMap}, nil)
 	for _, testCase := range []struct {
 		moveVersion                      int
 		tracksLosses, isExpectedComplete bool
@@ -26,7 +26,7 @@ func TestUpgradeDuringMoveLeavesSlotIncomplete(t *testing.T) {
 		if err := store.SetValue(groupStateName, value); err != nil {
 			t.Fatal(err)
 		}
-		table, err := openGroupTable(store, nil, view)
+		table, err := openGroupTable(store, nil, network)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,6 +13,7 @@ import (
 )
 
 func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request *wire.InspectRequest) (*wire.InspectResponse, error) {
+	identityErr := local.checkIdentity()
 	holdings := make([]wire.Holding, len(request.IDs))
 	for index, id := range request.IDs {
 		entry, err := local.GetEntry(id)
@@ -28,7 +29,7 @@ func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request
 	}
 	for index, id := range request.IDs {
 		if holdings[index].Status == wire.StatusOK {
-			holdings[index].Status = wire.GetStatus(local.checkGroupVersion(id.GetGroup(), origin.Epoch))
+			holdings[index].Status = wire.GetStatus(cmp.Or(local.checkGroupVersion(id.GetGroup(), origin.Epoch), identityErr))
 		}
 	}
 	return &wire.InspectResponse{Holdings: holdings}, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -82,6 +83,11 @@ func (table *GroupTable) ConfirmMap(view peer.View) {
 		table.stored.IsReplaced = false
 		if !table.isUnregistered {
 			table.stored.ReplacedDiskID = 0
+		}
+		// Until the upgrade is finalized, the process at the node's address is the node.
+		if !table.isUnregistered && !view.AllowsFormat(clustermap.FormatVersion4) && table.identity.Origin == clustermap.OriginReplacement {
+			table.identity.Origin = clustermap.OriginFirst
+			table.network.SetIdentity(table.identity)
 		}
 		table.saveLocked()
 	}

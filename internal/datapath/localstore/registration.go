@@ -2,13 +2,9 @@ package localstore
 
 import (
 	"cmp"
-	"fmt"
-	"math"
-	"math/rand/v2"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/peer"
-	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // Empty disks cannot tell whether their node is new, or has lost its former disks and starts with its first map again.
@@ -19,12 +15,9 @@ import (
 // Until then, disks that start under a marked map follow the maps like those of MarkNew, but claim nothing. Others count as
 // replaced, and have an ID because their map may predate the mark.
 
-// startRegistration gives stored a disk ID if it is empty, and the node may be new.
-func (stored *storedGroups) startRegistration(self *clustermap.Node) {
-	if !stored.IsReplaced || len(stored.Slots) > 0 || stored.ReplacedDiskID != 0 {
-		return
-	}
-	if diskID := 1 + rand.Uint64N(math.MaxUint64); self.IsUnregistered {
+// startRegistration gives the empty stored the ID of its disks, because the node may be new.
+func (stored *storedGroups) startRegistration(self *clustermap.Node, diskID uint64) {
+	if self.IsUnregistered {
 		*stored = storedGroups{Version: groupStateVersion, UnregisteredDiskID: diskID}
 	} else {
 		stored.ReplacedDiskID = diskID
@@ -38,8 +31,9 @@ func (table *GroupTable) followRegistrationLocked(view peer.View) (hasChanged bo
 	switch diskID := stored.getDiskID(); {
 	case diskID == 0 || self.IsUnregistered:
 		return false
-	case diskID == self.FirstDiskID:
+	case diskID == self.DiskID && !self.HasIdentity():
 		stored.claimUnmovedSlots(view)
+		table.identity.Origin = clustermap.OriginFirst
 	case stored.UnregisteredDiskID != 0:
 		*stored = storedGroups{Version: groupStateVersion, IsReplaced: true}
 	default:
@@ -64,21 +58,7 @@ func (stored *storedGroups) getDiskID() uint64 {
 	return cmp.Or(stored.UnregisteredDiskID, stored.ReplacedDiskID)
 }
 
-// GetDiskID returns the ID with which the disks may be registered, or 0.
-func (table *GroupTable) GetDiskID() uint64 {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	return table.stored.getDiskID()
-}
-
-// areClaimsSuspendedLocked reports whether the stored flags rely on a registration or a volume that is still awaited.
+// areClaimsSuspendedLocked reports whether the stored flags rely on a registration, a commit or a volume that is still awaited.
 func (table *GroupTable) areClaimsSuspendedLocked() bool {
-	return table.stored.UnregisteredDiskID != 0 || table.isStoreIncomplete()
-}
-
-func checkRegistered(view peer.View) error {
-	if view.Nodes[view.Self].IsUnregistered {
-		return fmt.Errorf("the controllers have not registered this added node yet: epoch=%d: %w", view.Epoch, wire.ErrNotReady)
-	}
-	return nil
+	return table.network.GetView().CheckIdentity() != nil || table.isStoreIncomplete()
 }

@@ -24,9 +24,11 @@ type staticMapSource struct {
 
 func (source staticMapSource) GetMap() *clustermap.Map { return source.current }
 
-// openStore opens the store of the node with index 0.
+// openStore opens the store of the node with index 0, under a format version at which empty disks need no commit.
 func openStore(t *testing.T, blobs blobstore.Store, current *clustermap.Map) *Store {
 	t.Helper()
+	current = current.Clone()
+	current.FormatVersion = clustermap.FormatVersion3
 	local, err := Open(Options{
 		Blobs: blobs, Network: peer.NewNetwork(t.Context(), 0, staticMapSource{current: current}, nil),
 		Logger: slog.New(slog.DiscardHandler), OnDeletion: func([]videoid.ID) {},

@@ -3,6 +3,7 @@
 // Invariants:
 //   - A write is acknowledged only once it is fsynced, and only if the group's slot list is the one
 //     that the caller planned with, so that the caller's durability count has one version.
+//   - No acknowledgement, and no answer of a read quorum, counts unless the map names this process's disks.
 //   - No video bytes are served for a group until its tombstones are synchronized.
 //   - A record is deleted for four reasons only: a release (ReleaseReplicas), a tombstone or an aborted
 //     upload (PutTombstones), and a handoff (DropHandedOff). A record proved corrupt counts as missing.
@@ -39,6 +40,8 @@ type Options struct {
 	HeadLayout head.Layout
 	// GetDurableEpoch returns the epoch of the map that a restart would load. If it is nil, that is the installed map.
 	GetDurableEpoch func() clustermap.Epoch
+	// CheckFence, if set, fails while this process is not the one at the node's address.
+	CheckFence func() error
 	// AreRecordsCurrent reports whether this node has every deletion of a group's records. If it is nil, they count as stale.
 	AreRecordsCurrent func(group uint32) bool
 	// OnDeletion runs for videos whose tombstones this node has just learned of.
@@ -86,7 +89,7 @@ func Open(options Options) (*Store, error) {
 	local.SetHeadLayout(options.HeadLayout)
 	local.retryLog.Interval = time.Minute
 	var err error
-	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network.GetView()); err != nil {
+	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network); err != nil {
 		return nil, err
 	}
 	if local.Sequences, err = openSequenceTable(options.Blobs); err != nil {
@@ -153,14 +156,27 @@ func (local *Store) RetryFailedUpdates() {
 	}
 }
 
-// CheckVersion returns wire.ErrStale if the slot list of the video's group has changed since epoch.
-// It also fails while this node may acknowledge nothing. A write calls it after its fsync.
+// CheckVersion decides whether this node's record of a video counts for a caller whose map had epoch. A write calls it after its fsync.
 func (local *Store) CheckVersion(id videoid.ID, epoch clustermap.Epoch) error {
-	view := local.Network.GetView()
-	if err := cmp.Or(checkRegistered(view), local.checkSlotListDurable(view, id.GetGroup())); err != nil {
+	// The identity comes first: a commit in between raises the group's version.
+	identityErr := local.checkIdentity()
+	return cmp.Or(local.CheckSlotList(id, epoch), identityErr)
+}
+
+// CheckSlotList returns wire.ErrStale if the slot list of the video's group has changed since epoch. It suffices to store a record.
+func (local *Store) CheckSlotList(id videoid.ID, epoch clustermap.Epoch) error {
+	if err := local.checkSlotListDurable(local.Network.GetView(), id.GetGroup()); err != nil {
 		return err
 	}
 	return local.checkGroupVersion(id.GetGroup(), epoch)
+}
+
+// checkIdentity also fails for the disks in the map while the node's address has moved away from them, because no peer reads them.
+func (local *Store) checkIdentity() error {
+	if err := local.Network.GetView().CheckIdentity(); err != nil || local.CheckFence == nil {
+		return err
+	}
+	return local.CheckFence()
 }
 
 // checkSlotListDurable precedes each acknowledgement and each drop. After a restart with an older slot list, this node

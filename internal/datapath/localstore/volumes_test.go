@@ -3,8 +3,10 @@ package localstore
 import (
 	"testing"
 
+	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
 func TestNodeWithLateVolumeCountsOnlyWhereItHasCaughtUp(t *testing.T) {
@@ -12,6 +14,7 @@ func TestNodeWithLateVolumeCountsOnlyWhereItHasCaughtUp(t *testing.T) {
 	table := &GroupTable{store: memorystore.New(memorystore.Options{}), stored: storedGroups{
 		Slots: map[uint32]SlotState{0: {IsSynced: true}, 1: {IsSynced: true}}, SyncedFormerGroups: []uint32{formerGroup},
 	}}
+	table.network = peer.NewNetwork(t.Context(), 0, staticMapSource{current: placementtest.CreateMap(t, 3, 3)}, nil)
 	if err := table.store.SetValue(blobstore.IncompleteValueName, []byte{1}); err != nil {
 		t.Fatal(err)
 	}

@@ -188,5 +188,5 @@ func (local *Store) checkFragment(fragment wire.Fragment, epoch clustermap.Epoch
 		erasure.ComputeChecksum(fragment.Payload) != fragment.Checksum {
 		return videoid.ErrDigestMismatch
 	}
-	return cmp.Or(local.CheckVersion(fragment.ID, epoch), local.checkDropFence(fragment.ID.GetGroup()))
+	return cmp.Or(local.CheckSlotList(fragment.ID, epoch), local.checkDropFence(fragment.ID.GetGroup()))
 }

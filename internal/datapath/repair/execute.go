@@ -140,7 +140,7 @@ func (repairer *Repairer) completeIfObsolete(view peer.View, item *task) (isObso
 	ownSlot, _ := view.FindSlot(item.id.GetGroup(), view.Self)
 	entry, err := repairer.Local.Blobs.GetEntry(item.id)
 	isNeeded := err != nil || !entry.IsDeleted && isRecordMissing(entry, item.kind, ownSlot)
-	if isNeeded && repairer.Local.CheckVersion(item.id, view.Epoch) == nil {
+	if isNeeded && repairer.Local.CheckSlotList(item.id, view.Epoch) == nil {
 		return false
 	}
 	item.state = taskDone

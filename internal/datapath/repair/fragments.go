@@ -99,6 +99,10 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 				view.RecordStatus(view.GetNode(id.GetGroup(), slot), wire.StatusStalled)
 			}
 		}
+		if ownStored[index] != ownSlots[index] { // Uncommitted disks store a fragment without acknowledging it.
+			entry, _ := repairer.Local.Blobs.GetEntry(id)
+			ownStored[index] = ownSlots[index] & clustermap.SlotSet(entry.Fragments)
+		}
 		results[index] = writeResult{stored: ownStored[index] | neighborStored[index], isRejected: ownStored[index] != ownSlots[index]}
 	}
 	return results

@@ -46,8 +46,12 @@ func newTestReplicator(t *testing.T, sizeBytes int) (*Replicator, *testEnvironme
 	environment.id, environment.content = videotest.GenerateVideo(1, 0, sizeBytes)
 	network := peer.NewNetwork(t.Context(), environment.clusterMap.Groups[0].Slots[0].Node, environment, environment)
 	logger := slog.New(slog.DiscardHandler)
+	blobs := memorystore.New(memorystore.Options{})
+	if err := localstore.MarkNew(blobs); err != nil {
+		t.Fatal(err)
+	}
 	local, err := localstore.Open(localstore.Options{
-		Blobs: memorystore.New(memorystore.Options{}), Network: network, Logger: logger, OnDeletion: func([]videoid.ID) {},
+		Blobs: blobs, Network: network, Logger: logger, OnDeletion: func([]videoid.ID) {},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -102,6 +102,10 @@ type node struct {
 	isUnmounted     bool            // The node lacks some volumes until mountVolumes.
 	hasFailed       bool            // The node has been marked down, or has lost records.
 
+	// former, unless it is nil, gets the calls from outdatedRegion. See replaceRunningNode.
+	former         *process
+	outdatedRegion int
+
 	refusesValues    atomic.Bool  // SetValue fails with blobstore.ErrFull.
 	verificationTime atomic.Int64 // The time.Duration that reading a record back takes.
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,10 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
 const (
@@ -94,19 +98,24 @@ func (source *mapSource) install(next *clustermap.Map) {
 	}
 }
 
-// runController does what the elected controller does on its own: it registers nodes, ends finished
+// runController does what the elected controller does on its own: it commits identities, registers nodes, ends finished
 // moves, starts deferred ones, and distributes the map.
 func (cluster *cluster) runController() {
 	var idleEpoch clustermap.Epoch
 	wait.RunOnTicks(cluster.ctx, controllerInterval, func() {
-		diskIDs := cluster.collectDiskIDs()
+		cluster.restartSupersededNodes()
+		diskIDs, proposals := cluster.collectDiskIDs(), cluster.collectProposals()
 		cluster.mutex.Lock()
 		defer cluster.mutex.Unlock()
 		cluster.checkRestartedNodesLocked()
 		if cluster.isControllerDown {
 			return
 		}
-		if len(diskIDs) > 0 {
+		if next := cluster.currentMap.CommitIdentities(proposals); next != nil {
+			cluster.traceLocked(nil, "commit identities: %v", proposals)
+			cluster.counts["identity commits"]++
+			cluster.publishMapLocked(next)
+		} else if len(diskIDs) > 0 {
 			cluster.counts["registrations"]++
 			if err := cluster.changeMapLocked(placement.Change{DiskIDs: diskIDs}); err != nil {
 				cluster.failLocked(nil, "register nodes: %v", err)
@@ -133,15 +142,40 @@ func (cluster *cluster) collectDiskIDs() map[clustermap.NodeIndex]uint64 {
 	diskIDs := map[clustermap.NodeIndex]uint64{}
 	for _, member := range cluster.selectNodes(func(member *node) bool { return cluster.currentMap.Nodes[member.index].IsUnregistered }) {
 		if running := cluster.getProcess(member); running != nil {
-			diskIDs[member.index] = running.dataPath.Local.Groups.GetDiskID()
+			diskIDs[member.index] = running.dataPath.Network.GetIdentity().ID
 		}
 	}
 	return diskIDs
 }
 
+// collectProposals returns what the heartbeats of the running nodes propose.
+func (cluster *cluster) collectProposals() map[clustermap.NodeIndex]clustermap.IdentityProposal {
+	proposals := map[clustermap.NodeIndex]clustermap.IdentityProposal{}
+	for _, member := range cluster.listNodes() {
+		if running := cluster.getProcess(member); running != nil {
+			if proposal := running.dataPath.Local.ProposeIdentity(running.maps.GetMap()); proposal != nil {
+				proposals[member.index] = *proposal
+			}
+		}
+	}
+	return proposals
+}
+
+// restartSupersededNodes follows the advice of peer.ErrSuperseded for each node that runs on a snapshot of replaced disks.
+func (cluster *cluster) restartSupersededNodes() {
+	for _, member := range cluster.listNodes() {
+		if running := cluster.getProcess(member); running != nil && errors.Is(running.dataPath.CheckMembership(), peer.ErrSuperseded) {
+			cluster.crashNodes(member)
+			cluster.withLock(func() { member.disk = member.disk.Clone(memorystore.Options{}) })
+			cluster.requireSuccess(localstore.MarkReplaced(member.disk))
+			cluster.startNodes(member)
+		}
+	}
+}
+
 func (cluster *cluster) collectMoveEndsLocked() (ends []placement.MoveEnd) {
 	for _, reporter := range cluster.nodes {
-		if reporter.process == nil {
+		if reporter.process == nil || reporter.process.dataPath == nil || reporter.process.dataPath.Network.GetView().CheckIdentity() != nil {
 			continue
 		}
 		for _, end := range reporter.process.moveEnds {

@@ -38,7 +38,8 @@ func (cluster *cluster) runReplacementBeside(target *node, action func()) {
 func TestFormerProcessThatRegainsItsAddressCatchesUpBeforeItCounts(t *testing.T) {
 	for name, failedMethod := range map[string]uint8{"by a round": uint8(wire.ReadTombstones), "by a lookup": uint8(wire.Summarize)} {
 		t.Run(name, func(t *testing.T) {
-			simulateScenario(t, func(cluster *cluster) {
+			t.Parallel()
+			runSimulation(t, getUnfinalizedSettings(), func(cluster *cluster) {
 				kept, deleted, target := cluster.createHotVideo(), cluster.createHotVideo(), cluster.getHolder(0)
 				cluster.runReplacementBeside(target, func() { cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), deleted)) })
 				cluster.failSteps(func(current step) bool {

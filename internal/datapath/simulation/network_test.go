@@ -254,6 +254,9 @@ func (state *peerState) Send(request rpc.Request, done func(rpc.Response)) (canc
 	state.calls = append(state.calls, started)
 	process.startMonitorLocked(state.target)
 	server := state.target.process
+	if state.target.former != nil && state.target.outdatedRegion == process.region {
+		server = state.target.former
+	}
 	process.cluster.mutex.Unlock()
 	var vector buffer.Vector
 	request.Encode(&vector)

@@ -61,7 +61,7 @@ func TestNewGroupServesWhileOneAddedNodeNeverStarts(t *testing.T) {
 				dead := cluster.getFirstCandidate(group)
 				for _, member := range added {
 					if usesPermit {
-						cluster.requireSuccess(localstore.MarkUnsynced(member.disk))
+						cluster.requireSuccess(localstore.MarkReplaced(member.disk))
 					}
 				}
 				cluster.startNodes(slices.DeleteFunc(added, func(member *node) bool { return member == dead })...)

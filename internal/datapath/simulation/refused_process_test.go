@@ -80,7 +80,7 @@ func listQuorumWrites(cluster *cluster, gateway *node, subject *video) []func() 
 }
 
 func TestFormerProcessAcknowledgesNoWriteOfAnotherCell(t *testing.T) {
-	settings := getScenarioSettings()
+	settings := getUnfinalizedSettings()
 	settings.nodesPerMachine = 3
 	simulateCallerOfOtherCell(t, settings, func(cluster *cluster, gateway *node, subject *video) {
 		former := cluster.getHolder(0)
@@ -95,7 +95,7 @@ func TestFormerProcessAcknowledgesNoWriteOfAnotherCell(t *testing.T) {
 
 // A peer with an outdated DNS entry refuses the process that is at the address.
 func TestOneRefusingPeerBlocksNoWriteOfAnotherCell(t *testing.T) {
-	simulateCallerOfOtherCell(t, getScenarioSettings(), func(cluster *cluster, gateway *node, subject *video) {
+	simulateCallerOfOtherCell(t, getUnfinalizedSettings(), func(cluster *cluster, gateway *node, subject *video) {
 		target := cluster.getHolder(0)
 		local := cluster.selectNodes(func(member *node) bool {
 			return member.region == 0 && cluster.currentMap.Nodes[member.index].Cell == 0
@@ -115,7 +115,7 @@ func TestOneRefusingPeerBlocksNoWriteOfAnotherCell(t *testing.T) {
 
 // The paused machines follow that of a candidate, so they have the first peers that it pings.
 func TestPausedVerifiersDelayNoRequestOfAnotherCell(t *testing.T) {
-	settings := getScenarioSettings()
+	settings := getUnfinalizedSettings()
 	settings.nodesPerMachine = 3
 	simulateCallerOfOtherCell(t, settings, func(cluster *cluster, gateway *node, subject *video) {
 		target := cluster.getHolder(0)

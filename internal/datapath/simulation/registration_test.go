@@ -36,7 +36,7 @@ func (cluster *cluster) addUploadGroup() (group uint32, holders []*node) {
 		}
 	})
 	for _, holder := range holders {
-		cluster.requireSuccess(localstore.MarkUnsynced(holder.disk))
+		cluster.requireSuccess(localstore.MarkReplaced(holder.disk))
 	}
 	return group, holders
 }

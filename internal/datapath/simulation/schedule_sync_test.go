@@ -96,7 +96,7 @@ func (cluster *cluster) addNodesWithGroups(countPerRegion int, isNeverStarted bo
 			member.isNeverStarted = isNeverStarted
 			// A format permit formats a new node like one that has lost its disks.
 			if member.index%4 != 0 && err == nil {
-				err = localstore.MarkUnsynced(member.disk)
+				err = localstore.MarkReplaced(member.disk)
 			}
 		}
 	})

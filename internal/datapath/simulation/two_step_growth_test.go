@@ -53,7 +53,7 @@ func (cluster *cluster) growInTwoSteps(hasNewestMap bool) (group uint32, holders
 	})
 	cluster.requireSuccess(err)
 	for _, member := range added {
-		cluster.requireSuccess(localstore.MarkUnsynced(member.disk))
+		cluster.requireSuccess(localstore.MarkReplaced(member.disk))
 	}
 	return group, holders
 }

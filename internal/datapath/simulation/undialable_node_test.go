@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// blockRemoteDials makes the other regions refuse the calls of targets except pings, and fail their own calls to those.
+// blockRemoteDials makes the other regions fail their calls to targets. As in package rpc, they then refuse the calls of a
+// target except pings, unless the map names its disks.
 func (cluster *cluster) blockRemoteDials(targets ...*node) {
 	cluster.setInterceptor(func(current step) error {
 		switch {
@@ -21,7 +20,8 @@ func (cluster *cluster) blockRemoteDials(targets ...*node) {
 			return nil
 		case slices.Contains(targets, current.process.node):
 			return errInjected
-		case slices.Contains(targets, current.caller.node) && current.method != uint8(wire.Ping):
+		case slices.Contains(targets, current.caller.node) && current.method != uint8(wire.Ping) &&
+			!current.process.maps.GetMap().Nodes[current.caller.index].HasIdentity():
 			return rpc.ErrRefused
 		}
 		return nil
@@ -42,7 +42,7 @@ func (cluster *cluster) requireAdmissionResult(expected error, duration time.Dur
 
 func TestUndialableNodeFailsHealthCheckUntilAdmitted(t *testing.T) {
 	t.Parallel()
-	runSimulation(t, getScenarioSettings(), func(cluster *cluster) {
+	runSimulation(t, getUnfinalizedSettings(), func(cluster *cluster) {
 		subject, target := cluster.createHotVideo(), cluster.getHolder(0)
 		others := cluster.selectNodes(func(member *node) bool { return member != target })
 		cluster.blockRemoteDials(target)
@@ -91,7 +91,7 @@ func TestUndialableNodeServesItsReplicas(t *testing.T) {
 	}
 }
 
-// The gap follows the block, so no tombstone round can make the records current. The lookup of a read needs another region too.
+// The gap follows the block, and both a tombstone round and the lookup of a read need another region.
 func TestUndialableNodeServesItsReplicasAfterAGap(t *testing.T) {
 	t.Parallel()
 	runSimulation(t, getScenarioSettings(), func(cluster *cluster) {
@@ -104,11 +104,7 @@ func TestUndialableNodeServesItsReplicasAfterAGap(t *testing.T) {
 		if tracker.IsBehind() {
 			cluster.fail(subject, "node=%s is behind, although its region supplies it with every deletion", target.name)
 		}
-		violation := cluster.readVideo(target, subject)
-		if !errors.Is(violation, deletion.ErrNoEvidence) {
-			cluster.requireSuccess(violation)
-		}
-		knownbug.ExpectFailure(cluster.t, violation)
+		cluster.requireSuccess(cluster.readVideo(target, subject))
 		cluster.finishScenario()
 	})
 }
@@ -140,7 +136,7 @@ func TestUndialableNodeIsNotConfirmedByRestartedSenders(t *testing.T) {
 
 // simulateCachedReplica runs scenario with a video that target has as a replica and in its cache, and then heals the network.
 func simulateCachedReplica(t *testing.T, scenario func(cluster *cluster, target *node, subject *video)) {
-	settings := getScenarioSettings()
+	settings := getUnfinalizedSettings()
 	settings.cacheBytes = 8 << 20
 	runSimulation(t, settings, func(cluster *cluster) {
 		cluster.waitUntilReady() // The cluster's start can be a gap, which TestUndialableNodeServesItsReplicasAfterAGap covers.

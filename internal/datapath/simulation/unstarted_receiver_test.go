@@ -108,7 +108,7 @@ func TestDemotionSucceedsBeforeAddedNodesStart(t *testing.T) {
 // simulateUnstartedGrowth runs scenario after the addition of a node to each region with new groups. Those nodes do not run.
 func simulateUnstartedGrowth(t *testing.T, scenario func(cluster *cluster, gateway *node)) {
 	t.Parallel()
-	settings := getScenarioSettings()
+	settings := getUnfinalizedSettings()
 	settings.machinesPerRegion, settings.groupCount = 3, 4
 	runSimulation(t, settings, func(cluster *cluster) {
 		cluster.addNodesWithGroups(1, true)

@@ -150,12 +150,15 @@ func (state *nodeState) addMember(joined *opening, set *volumeSet, publish func(
 	return nil
 }
 
-// resetValues durably clears the values that depend on the records.
-func (state *nodeState) resetValues() error {
+// resetValues durably clears the values that depend on the records, and those of names.
+func (state *nodeState) resetValues(names ...string) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	document := state.document.Load().cloneDocument()
 	document.deleteDependentValues()
+	for _, name := range names {
+		delete(document.Values, name)
+	}
 	state.replaceToken(state.listHealthyMembers(), document)
 	return state.saveToken()
 }

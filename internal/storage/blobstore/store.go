@@ -263,8 +263,9 @@ type Store interface {
 	// SetValue durably stores a value. An empty value removes the name. The heat, the scrubber's cursor and each
 	// level of the pins are written alone. The other values are all rewritten together, and must be small.
 	SetValue(name string, value []byte) error
-	// ClearValues durably applies DeleteDependentValues. Without free space it removes the other small values from the disks too.
-	ClearValues() error
+	// ClearValues durably applies DeleteDependentValues, and removes the small values of names.
+	// Without free space it removes the other small values from the disks too.
+	ClearValues(names ...string) error
 	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage
 	// ListDisks describes every volume. It reads no file.

@@ -10,6 +10,8 @@ import (
 const (
 	// PinsValueName names the pins that releases up to 0.4.0 store in the state file.
 	PinsValueName = "pins"
+	// IdentityValueName names the identity of the node's disks, which the replacement of one of them does not change.
+	IdentityValueName = "disk-identity-v1"
 	// HeatValueName names the heat snapshot.
 	HeatValueName = "heat"
 	// AbortsValueName names the IDs of the refused uploads that still lack a durable tombstone. It has the format's version.
@@ -23,7 +25,7 @@ const (
 // dependsOnRecords reports whether a loss of records voids the named value. The exceptions claim nothing about
 // the records, and an older version of one is safe.
 func dependsOnRecords(name string) bool {
-	return name != PinsValueName && name != AbortsValueName && !hasOwnFile(name)
+	return name != PinsValueName && name != AbortsValueName && name != IdentityValueName && !hasOwnFile(name)
 }
 
 // listSnapshotNames returns the values that are saved periodically, and of which the previous version is almost as good.
@@ -87,11 +89,11 @@ func (store *DiskStore) SetValue(name string, value []byte) (err error) {
 }
 
 // ClearValues implements Store.
-func (store *DiskStore) ClearValues() error {
+func (store *DiskStore) ClearValues(names ...string) error {
 	store.mutationGate.RLock()
 	defer store.mutationGate.RUnlock()
 	if _, err := store.getVolumes(); err != nil {
 		return err
 	}
-	return store.state.resetValues()
+	return store.state.resetValues(names...)
 }

@@ -76,6 +76,9 @@ func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]
 			return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
 		}
 	}
+	if network.GetView().GetIdentityStatus() == clustermap.IdentitySuperseded {
+		return nil, ErrSuperseded
+	}
 	if err := network.verifyAddressFor(request); err != nil {
 		return nil, err
 	}

@@ -47,8 +47,23 @@ func InspectRecordsUntilSufficient(ctx context.Context, view View, ids []videoid
 ) []RecordLocations {
 	batch := NewInspection(ids, getSlots, verifyFragments)
 	batch.IsSufficient = isSufficient
+	return collectLocations(view, ids, batch.Scatter(ctx, view, options))
+}
+
+// LocateRecords is InspectRecords with wire.Holding.AcceptUncommitted.
+func LocateRecords(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet, options Options) []RecordLocations {
+	return collectLocations(view, ids, func(yield func(Target, wire.Holding) bool) {
+		for target, holding := range NewInspection(ids, getSlots, false).Scatter(ctx, view, options) {
+			if !yield(target, holding.AcceptUncommitted()) {
+				return
+			}
+		}
+	})
+}
+
+func collectLocations(view View, ids []videoid.ID, holdings iter.Seq2[Target, wire.Holding]) []RecordLocations {
 	locationsByVideo := make([]RecordLocations, len(ids))
-	for target, holding := range batch.Scatter(ctx, view, options) {
+	for target, holding := range holdings {
 		locations := &locationsByVideo[target.Index]
 		locations.IsDeleted = locations.IsDeleted || holding.Status == wire.StatusDeleted
 		if holding.Status != wire.StatusOK {

@@ -14,6 +14,8 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+// This file applies only until the map names the node's disks, which needs clustermap.FormatVersion4.
+//
 // A replacement calls only its own cell, so a caller of another cell may still be connected to the former process. Before a
 // process gives such a caller an answer that counts toward a quorum, it pings peers of its cell. They refuse a process that
 // they no longer find at the node's address (journal/fencing.md).
@@ -64,13 +66,13 @@ func (network *Network) SetSuperseded(isSuperseded bool) {
 
 // verifyAddressFor returns errUnverified if this process must not answer request, because it may have been replaced.
 func (network *Network) verifyAddressFor(request rpc.Incoming) error {
-	if !isQuorumMethod(request.Method) {
+	view := network.GetView()
+	if view.Nodes[view.Self].HasIdentity() || !isQuorumMethod(request.Method) {
 		return nil
 	}
 	if network.verifier.isSuperseded.Load() {
 		return fmt.Errorf("%w: another region finds another process there", errUnverified)
 	}
-	view := network.GetView()
 	if caller, isNode := view.FindNode(request.Peer); isNode && view.Nodes[caller].Cell == view.Nodes[view.Self].Cell {
 		return nil
 	}

@@ -47,6 +47,7 @@ type Network struct {
 	codecs        erasure.Codecs
 	lateResolvers lateResolvers
 	verifier      verifier
+	identity      atomic.Pointer[clustermap.DiskIdentity]
 
 	peersMutex sync.Mutex                                  // Serializes the writers of peers.
 	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.

@@ -16,6 +16,8 @@ import (
 // A certificate names a member, and a process that was moved or replaced still has it. The member is the one process that
 // answers at its address. So a connection begins with the caller's incarnation, and a server handles its requests only once a
 // connection that the server has dialed to that address has found the same incarnation (journal/fencing.md).
+//
+// Controllers always do this. Between nodes, the identity of the caller's disks replaces it (Route.HasIdentity).
 
 const (
 	// dialWaitTimeout is how long a verification leaves the answer to a dial in progress, besides the time of its handshake.
@@ -208,11 +210,23 @@ func (peer *peer) recordCall(now instant) {
 	}
 }
 
+// recordCaller takes the incarnation in the first ping of a connection.
+func (source *inbound) recordCaller(incarnation uint64) {
+	transport, peer := source.transport, source.peer
+	if route, _ := transport.options.Resolve(peer.name); route.HasIdentity {
+		source.hasIdentity.Store(true)
+		// This process's own connections may lead to a machine that has lost power, and only a timeout would end them.
+		if located := peer.locatedIncarnation.Load(); located != 0 && located != incarnation && peer.IsConnected() {
+			transport.RefreshLocation(peer.name)
+		}
+	}
+}
+
 // isAdmitted reports whether the request may be handled without waitForAdmission.
 func (handler *runningHandler) isAdmitted() bool {
 	transport, incarnation := handler.source.transport, handler.source.incarnation.Load()
 	isLocated := incarnation != 0 && incarnation == handler.source.peer.locatedIncarnation.Load() || incarnation == transport.incarnation
-	return isLocated && !transport.isFenced.Load() || slices.Contains(transport.options.UnfencedMethods, handler.request.method)
+	return (isLocated || handler.source.hasIdentity.Load()) && !transport.isFenced.Load() || slices.Contains(transport.options.UnfencedMethods, handler.request.method)
 }
 
 // waitForAdmission returns ErrRefused once a verification that began after the request has not found its sender.
@@ -225,7 +239,8 @@ func (handler *runningHandler) waitForAdmission() error {
 			return ErrFenced
 		}
 		// A new member may call before it is in the local map.
-		if _, isKnown := transport.options.Resolve(peer.name); !isKnown {
+		if route, isKnown := transport.options.Resolve(peer.name); !isKnown || route.HasIdentity {
+			source.hasIdentity.Store(route.HasIdentity)
 			return nil
 		}
 		peer.mutex.Lock()

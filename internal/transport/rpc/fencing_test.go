@@ -134,3 +134,13 @@ func TestRefreshRefusesOnlyAReplacedCaller(t *testing.T) {
 	refreshLocation()
 	expectCalls(t, former, ErrRefused)
 }
+
+func TestCallerWithAnIdentityIsAdmittedWithoutADial(t *testing.T) {
+	cluster, server, client, _ := startCaller(t, Options{})
+	cluster.startTransport("other", Options{})
+	cluster.routes.Store("client", Route{Address: cluster.getAddress("other")})
+	server.DisconnectMovedPeers()
+	expectCalls(t, client, ErrRefused)
+	cluster.routes.Store("client", Route{Address: cluster.getAddress("other"), HasIdentity: true})
+	expectCalls(t, client, nil)
+}

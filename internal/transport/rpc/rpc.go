@@ -8,7 +8,7 @@
 //     event loop, so it must not block.
 //   - A request is sent at most once. After an error other than *RemoteError, the handler may or may
 //     not have run, and may still run.
-//   - A request is handled only if its sender is the process that answers at its address. See fencing.go.
+//   - A request is handled only if its sender is the process that answers at its address, or has Route.HasIdentity. See fencing.go.
 //   - Calls are not ordered: handlers run concurrently, and small messages overtake large ones.
 //   - Health only affects cost. It rises only while a ping or a handshake is unanswered and this
 //     process is running, so neither a slow handler nor a local pause changes it.
@@ -206,6 +206,8 @@ func Call(ctx context.Context, caller Caller, request Request) Response {
 type Route struct {
 	Address       string
 	IsCrossRegion bool
+	// HasIdentity means that the map names the peer's disks, so its calls need no verification of its address.
+	HasIdentity bool
 }
 
 // Options configure a Transport. Credentials and Resolve are required.

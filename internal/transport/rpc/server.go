@@ -86,6 +86,7 @@ type inbound struct {
 	peer        *peer
 	acceptedAt  instant
 	incarnation atomic.Uint64 // of the caller, from its first ping
+	hasIdentity atomic.Bool   // see Route.HasIdentity
 
 	handlerMutex sync.Mutex
 	handlers     map[uint64]*runningHandler // by call ID
@@ -142,7 +143,9 @@ func (source *inbound) handleMessage(loop *eventloop.Loop, incoming message) err
 			source.scheduleFlush(loop)
 		}
 	case framePing:
-		source.incarnation.CompareAndSwap(0, incoming.epoch)
+		if source.incarnation.CompareAndSwap(0, incoming.epoch) {
+			source.recordCaller(incoming.epoch)
+		}
 		source.resolveRegion(source.session.socket)
 		source.sendPong(loop, incoming.callID)
 	default:

@@ -56,6 +56,8 @@ const (
 	StatusOutOfResources
 	// StatusNoHead means that the holder has its fragment, but no head that covers the range.
 	StatusNoHead
+	// StatusUncommitted means that the node has done the work, but the map does not name its disks yet, so it counts for nothing.
+	StatusUncommitted
 
 	statusCount
 )
@@ -80,6 +82,7 @@ var (
 	ErrLeaseExpired     = errors.New("the lease has expired")
 	ErrNotCommitted     = errors.New("the holder lacks the commit marker")
 	ErrSuperseded       = errors.New("a concurrent demotion has ended the pin")
+	ErrUncommitted      = errors.New("the controllers have not committed the identity of the node's disks yet")
 	ErrTooManyPins      = errors.New("too many videos are pinned")
 	ErrStripeNotDurable = errors.New("too few fragments are stored and verified for a durable stripe")
 )
@@ -112,6 +115,7 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusStripeNotDurable: {"stripe_not_durable", ErrStripeNotDurable},
 		StatusSuperseded:       {"superseded", ErrSuperseded},
 		StatusTooManyPins:      {"too_many_pins", ErrTooManyPins},
+		StatusUncommitted:      {"uncommitted", ErrUncommitted},
 		StatusOutOfResources:   {"out_of_resources", ErrOutOfResources},
 	}
 }
@@ -161,6 +165,14 @@ func (status Status) GetStatus() Status { return status }
 
 // WithStatus implements Result.
 func (Status) WithStatus(status Status) Status { return status }
+
+// AcceptUncommitted returns holding for a caller that only locates records, and justifies no acknowledgement or drop with them.
+func (holding Holding) AcceptUncommitted() Holding {
+	if holding.Status == StatusUncommitted {
+		holding.Status = StatusOK
+	}
+	return holding
+}
 
 // GetStatus implements Result.
 func (holding Holding) GetStatus() Status { return holding.Status }

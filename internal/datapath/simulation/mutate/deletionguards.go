@@ -46,7 +46,7 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"registration: only the registered disks are a node's first", "internal/datapath/localstore/registration.go",
-			"diskID == self.FirstDiskID", "self.FirstDiskID != 0",
+			"diskID == self.DiskID", "self.DiskID != 0",
 			"TestReplacedNodesOfNewGroupDoNotPassForNew",
 		},
 		{
@@ -55,13 +55,8 @@ func listDeletionGuards() []guard {
 			"TestLateRegistrationCoversOnlyNewGroupsOfItsDisks",
 		},
 		{
-			"registration: empty disks claim nothing before it", "internal/datapath/localstore/registration.go",
-			"table.stored.UnregisteredDiskID != 0 || ", "",
-			"TestReplacedNodesOfNewGroupDoNotPassForNew",
-		},
-		{
-			"registration: an acknowledgement needs it", "internal/datapath/localstore/registration.go",
-			"if view.Nodes[view.Self].IsUnregistered {", "if false {",
+			"registration: an acknowledgement needs it", "internal/core/clustermap/identity.go",
+			"case entry.IsUnregistered || ", "case ",
 			"TestUnregisteredNodeAcknowledgesNoRecord",
 		},
 		{
@@ -71,7 +66,7 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"a former process acknowledges nothing for another cell", "internal/transport/peer/verification.go",
-			"if !isQuorumMethod(request.Method) {", "if true {",
+			"if view.Nodes[view.Self].HasIdentity() || !isQuorumMethod(request.Method) {", "if true {",
 			"TestFormerProcessAcknowledgesNoWriteOfAnotherCell",
 		},
 		{

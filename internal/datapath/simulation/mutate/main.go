@@ -54,7 +54,8 @@ func main() {
 
 func listAllGuards() []guard {
 	return slices.Concat(
-		listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards())
+		listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards(),
+		listIdentityGuards())
 }
 
 // hasOwnTests holds for the packages that the simulation of the data path does not run.

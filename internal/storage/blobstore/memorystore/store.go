@@ -306,13 +306,16 @@ func (store *Store) SetValue(name string, value []byte) error {
 }
 
 // ClearValues implements blobstore.Store.
-func (store *Store) ClearValues() error {
+func (store *Store) ClearValues(names ...string) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if store.hasCrashed {
 		return errCrashed
 	}
 	blobstore.DeleteDependentValues(store.values)
+	for _, name := range names {
+		delete(store.values, name)
+	}
 	return nil
 }
 

@@ -1,0 +1,119 @@
+package localstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+)
+
+// The store keeps the clustermap.DiskIdentity as JSON under blobstore.IdentityValueName, which outlasts the loss of a volume.
+// It is saved after the GroupTable, so a restart never finds a commit without the withdrawal of the claims that preceded it.
+
+func drawIdentity(origin clustermap.DiskOrigin) clustermap.DiskIdentity {
+	return clustermap.DiskIdentity{ID: 1 + rand.Uint64N(math.MaxUint64), Origin: origin}
+}
+
+// loadIdentity draws an identity if the disks have none.
+func (table *GroupTable) loadIdentity(self *clustermap.Node) error {
+	stored, identity := &table.stored, &table.identity
+	value, err := table.store.GetValue(blobstore.IdentityValueName)
+	table.isIdentitySaved.Store(value != nil)
+	switch {
+	case err != nil:
+	case value != nil:
+		err = json.Unmarshal(value, identity)
+	case stored.getDiskID() != 0:
+		*identity = clustermap.DiskIdentity{ID: stored.getDiskID()}
+	case stored.IsReplaced && len(stored.Slots) == 0:
+		*identity = drawIdentity(clustermap.OriginReplacement)
+		stored.startRegistration(self, identity.ID)
+	default:
+		*identity = drawIdentity(clustermap.OriginUpgraded)
+	}
+	if err != nil {
+		return fmt.Errorf("load disk identity: %w", err)
+	}
+	return nil
+}
+
+func encodeIdentity(identity clustermap.DiskIdentity) []byte {
+	value, _ := json.Marshal(identity) // It has only integers.
+	return value
+}
+
+// saveIdentityLocked writes nothing if the store has the identity already.
+func (table *GroupTable) saveIdentityLocked() error {
+	value := encodeIdentity(table.identity)
+	storedValue, err := table.store.GetValue(blobstore.IdentityValueName)
+	if err == nil && !bytes.Equal(value, storedValue) {
+		err = table.store.SetValue(blobstore.IdentityValueName, value)
+	}
+	if table.isIdentitySaved.Store(err == nil); err != nil {
+		return fmt.Errorf("save disk identity: %w", err)
+	}
+	return nil
+}
+
+// MarkReplaced is MarkUnsynced for disks of which another process may still use the originals. They get a new identity.
+func MarkReplaced(store blobstore.Store) error {
+	if err := MarkUnsynced(store); err != nil {
+		return err
+	}
+	return replaceIdentity(store, nil)
+}
+
+// replaceIdentity stores value as the identity. Without space, it clears the store's values, so that Open draws one.
+func replaceIdentity(store blobstore.Store, value []byte) error {
+	storedValue, err := store.GetValue(blobstore.IdentityValueName)
+	if err == nil && !bytes.Equal(value, storedValue) {
+		err = clearValuesIfFull(store, store.SetValue(blobstore.IdentityValueName, value), blobstore.IdentityValueName)
+	}
+	if err != nil {
+		return fmt.Errorf("replace disk identity: %w", err)
+	}
+	return nil
+}
+
+// followIdentityLocked updates the identity for view, and reports whether that has just committed a replacement. The caller then
+// withdraws every claim, because the former disks may have acknowledged writes since this node last caught up.
+func (table *GroupTable) followIdentityLocked(view peer.View) (isReplacementCommitted bool) {
+	self, identity := &view.Nodes[view.Self], &table.identity
+	switch {
+	case self.DiskEpoch <= identity.CommittedAt:
+	case self.DiskID == identity.ID:
+		isReplacementCommitted = identity.NeedsCatchUp()
+		identity.CommittedAt = self.DiskEpoch
+	case identity.Origin == clustermap.OriginFirst && identity.CommittedAt == 0:
+		*identity = drawIdentity(clustermap.OriginReplacement) // The node was initialized again.
+	}
+	return isReplacementCommitted
+}
+
+// WaitForCommit returns once the map names this process's disks. It fails after the time that a controller quorum needs for that.
+func (local *Store) WaitForCommit(ctx context.Context) error {
+	const timeout = 3 * time.Second
+	for waited := time.Duration(0); ; waited += servingPollInterval {
+		if err := local.Network.GetView().CheckIdentity(); err == nil || waited >= timeout || !wait.Sleep(ctx, servingPollInterval) {
+			return err
+		}
+	}
+}
+
+// ProposeIdentity returns what this node asks the controllers to commit under current, or nil.
+func (local *Store) ProposeIdentity(current *clustermap.Map) *clustermap.IdentityProposal {
+	proposal := current.ProposeIdentity(local.Network.GetView().Self, local.Network.GetIdentity())
+	// After a restart without their ID, upgraded disks would take the commit of that ID for another process's.
+	if proposal != nil && !proposal.IsReplacement && !local.Groups.isIdentitySaved.Load() {
+		return nil
+	}
+	return proposal
+}
