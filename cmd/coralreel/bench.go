@@ -33,6 +33,8 @@ type benchRunFlags struct {
 	pattern, startAt     string
 	faultName, coreList  string
 	proxyURL             string
+	slowShare            float64
+	slowSeed             uint64
 	shouldSearchPeakRate bool
 	isBrief              bool
 }
@@ -75,13 +77,20 @@ not steady, or if a transient workload misses a limit. Any other missed limit is
 	flagSet.BoolVar(&flags.workload.Viral.IsLargest, "viral-largest", false, "make the library's largest reserve videos viral")
 	flagSet.StringVar(&flags.proxyURL, "proxy", "", "send the requests of one --region through the proxy at this `URL`")
 	flagSet.BoolVar(&flags.workload.IsRouted, "routed", false, "send each read, except viral ones, to a node that stores its video")
+	flagSet.BoolVar(&flags.workload.IsSteered, "steered", false, "take each read's nodes from /v1/play-urls, ten videos at a time")
+	flagSet.BoolVar(&flags.workload.HasViewerConnections, "viewer-connections", false,
+		"with --steered, open new connections for each ten reads, as a new viewer does")
+	flagSet.BoolVar(&flags.workload.IsCapped, "capped", false, "in the feed, prefetch the prefetch_bytes of /v1/play-urls")
+	flagSet.BoolVar(&flags.workload.IsPlain, "plain-client", false, "enter at a random node, and hedge only if it has stopped responding")
+	flagSet.Float64Var(&flags.slowShare, "slow-share", 0, "starve this `SHARE` of a local cluster's nodes, such as 0.2, and other ones every 15 s")
+	flagSet.Uint64Var(&flags.slowSeed, "slow-seed", 1, "seed of the nodes and the stalls of --slow-share")
 	flagSet.StringVar(&flags.startAt, "start-at", "", "common start `TIME` of several instances, in Unix seconds or RFC 3339")
 	flagSet.StringVar(&flags.faultName, "fault", "", "`kill|pause` the busiest node of a local cluster 10 s into the measured interval")
 	flagSet.StringVar(&flags.coreList, "pin-cores", "", "pin a local cluster's nodes and controllers to a `LIST` such as 0-3")
 	flagSet.BoolVar(&flags.shouldSearchPeakRate, "find-peak", false, "search, from --rate on, the highest rate that holds the limits")
 	flagSet.BoolVar(&flags.isBrief, "brief", false, "print the report as one line")
 	command.MarkFlagsMutuallyExclusive("brief", "find-peak")
-	command.MarkFlagsMutuallyExclusive("proxy", "routed")
+	command.MarkFlagsMutuallyExclusive("proxy", "routed", "steered")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runBenchmark(command) }
 	command.AddCommand(newBenchPrepareCommand(flags.benchFlags), newBenchVerifyCommand(flags.benchFlags), newBenchMergeCommand(flags.benchFlags),
 		newBenchSaturateCommand(flags.benchFlags))
@@ -217,14 +226,17 @@ func (flags *benchRunFlags) parseLocalOptions(directory string) (local localrun.
 	if local.FaultName != "" && local.FaultName != "kill" && local.FaultName != "pause" {
 		return local, newUsageError("unknown fault=%q: expected kill or pause", flags.faultName)
 	}
+	if local.SlowShare, local.SlowSeed = flags.slowShare, flags.slowSeed; !(local.SlowShare >= 0 && local.SlowShare <= 1) {
+		return local, newUsageError("slow-share=%g must be from 0 to 1", local.SlowShare)
+	}
 	if flags.coreList != "" {
 		if local.Cores, err = affinity.ParseCores(flags.coreList); err != nil {
 			return local, newUsageError("%v", err)
 		}
 	}
 	if directory == "" {
-		if local.FaultName != "" || len(local.Cores) > 0 {
-			return local, newUsageError("--fault and --pin-cores need a local cluster: pass --dir")
+		if local.FaultName != "" || local.SlowShare > 0 || len(local.Cores) > 0 {
+			return local, newUsageError("--fault, --slow-share and --pin-cores need a local cluster: pass --dir")
 		}
 		return local, nil
 	}

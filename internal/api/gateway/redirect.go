@@ -21,9 +21,10 @@ const minRedirectedBytes = videoid.ChunkBytes
 var errRedirected = errors.New("the read was redirected")
 
 // redirectIfUncached answers a large read with 307 if this node lacks its bytes and another one is their preferred source.
+// A hedge is not redirected, because that source may be the node that it bypasses.
 func (read *videoRead) redirectIfUncached(ranges []byteRange) (isRedirected bool) {
 	server, request := read.server, read.request
-	if !server.redirectsReads.Load() || request.IsDirect || request.ContinuesView || len(ranges) != 1 ||
+	if !server.redirectsReads.Load() || request.IsDirect || request.ContinuesView || request.IsHedge || len(ranges) != 1 ||
 		ranges[0].end-ranges[0].start < minRedirectedBytes || !read.isCacheMiss(ranges[0]) {
 		return false
 	}

@@ -51,6 +51,7 @@ func (choice Choice) StartWatch(index int, fixedDelay, now time.Duration) (watch
 	for cause := range model.hedgeBudgets {
 		model.hedgeBudgets[cause].RecordRequest(hedgeLimit, now)
 	}
+	model.probeBudget.RecordRequest(hedgeLimit, now)
 	watch = Watch{choice: choice, index: index, fixedDelay: fixedDelay, sentAt: now}
 	delay = cmp.Or(fixedDelay, model.getSilenceDelay())
 	watch.dueAt = now + delay
@@ -76,10 +77,15 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 	silenceDelay := model.getSilenceDelay()
 	slowDelay := cmp.Or(watch.fixedDelay, max(SlowResponseDelay, silenceDelay))
 	silence := age
-	if isProcessing {
+	switch {
+	case watch.fixedDelay > 0:
+		silence = 0
+	case !model.hasInterimResponses.Load():
+		silence = source.probeSilence(silenceDelay, now)
+	case isProcessing:
 		silence = source.GetSilence(now) // Other requests show whether it has stopped since.
 	}
-	isSilent := watch.fixedDelay == 0 && silence >= silenceDelay
+	isSilent := silence >= silenceDelay
 	watch.cause, delay = causeSlowResponse, max(silenceDelay, age/2)
 	if isSilent {
 		watch.cause = causeSilence
@@ -93,7 +99,7 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 			model.hedgeBudgets[watch.cause].TryUse(hedgeLimit, now) {
 			return hedgeIndex, 0
 		}
-	case isProcessing:
+	case isProcessing || age >= silenceDelay:
 		delay = min(delay, slowDelay-age)
 	default: // The typical latency has grown.
 		delay = min(max(silenceDelay-age, silenceDelay/2), slowDelay-age)
@@ -102,7 +108,25 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 	return NoIndex, delay
 }
 
-// RecordLoss takes a hedge whose original request was answered first. Such hedges use up the budget ten times as fast.
-func (watch *Watch) RecordLoss(now time.Duration) {
-	watch.choice.Sources[watch.index].model.hedgeBudgets[watch.cause].chargeUses(lostHedgeUseCount-1, hedgeLimit, now)
+// probeSilence replaces interim responses. It returns the age of the source's unanswered probe, and starts one after silenceDelay.
+func (source *Source) probeSilence(silenceDelay, now time.Duration) time.Duration {
+	silence := source.GetSilence(now)
+	if probeAge := source.probedAt.getAge(now, never); probeAge <= silence {
+		return probeAge
+	}
+	if silence >= silenceDelay && source.probe != nil && source.model.probeBudget.TryUse(hedgeLimit, now) {
+		source.probedAt.setTime(now)
+		source.probe()
+	}
+	return 0
+}
+
+// RecordOutcome takes the end of a race. A hedge that loses uses up the budget ten times as fast. One that wins makes the
+// time so far a sample of the original source, whose response the caller may never see.
+func (watch *Watch) RecordOutcome(hasHedgeWon bool, now time.Duration) {
+	if source := watch.choice.Sources[watch.index]; hasHedgeWon {
+		source.addSample(now-watch.sentAt, now)
+	} else {
+		source.model.hedgeBudgets[watch.cause].chargeUses(lostHedgeUseCount-1, hedgeLimit, now)
+	}
 }

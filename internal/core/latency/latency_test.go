@@ -17,7 +17,7 @@ func newChoice(machines ...*Machine) (choice Choice) {
 	model := new(Model)
 	for _, machine := range machines {
 		source := model.NewSource(machine, nil)
-		source.RecordLatency(millisecond, 0)
+		source.RecordInterim(millisecond, 0)
 		choice.Sources = append(choice.Sources, source)
 	}
 	return choice
@@ -116,7 +116,7 @@ func TestSelectPrefersAndThenRotatesThroughFailedSources(t *testing.T) {
 }
 
 func TestSourcesOfOneMachineShareTheirEstimate(t *testing.T) {
-	choice := newChoice(AssignMachines([]string{"a", "a", "b", "b"})...)
+	choice := newChoice(AssignMachines([]string{"https://a:1", "https://a:2", "https://b:1", "https://b:2"})...)
 	if counts := countSelections(choice, 0, 100, 0); counts[0]+counts[1] != 0 {
 		t.Errorf("counts=%v, expected none on the excluded machine", counts)
 	}
@@ -127,7 +127,7 @@ func TestSourcesOfOneMachineShareTheirEstimate(t *testing.T) {
 	if choice.Sources[3].RecordResponse(lateLimit); choice.Sources[2].IsHealthy(lateLimit) {
 		t.Error("the response of another source of its machine has ended a source's silence")
 	}
-	if machines := AssignMachines([]string{"localhost", "localhost"}); machines[0] != nil {
+	if machines := AssignMachines([]string{"http://localhost:1", "http://localhost:2"}); machines[0] != nil {
 		t.Error("the sources of a local cluster share a machine")
 	}
 }
@@ -168,6 +168,23 @@ func TestHedgeTiming(t *testing.T) {
 	}
 }
 
+func TestProbeReplacesInterimResponses(t *testing.T) {
+	for isProbeAnswered, expectedAge := range map[bool]time.Duration{false: 2 * lateLimit, true: SlowResponseDelay} {
+		choice, probeCount := newSeparateChoice(2), 0
+		source := choice.Sources[0]
+		source.model.hasInterimResponses.Store(false)
+		source.probe = func() {
+			if probeCount++; isProbeAnswered {
+				source.RecordResponse(lateLimit)
+			}
+		}
+		source.RecordRequest(0)
+		if _, age := runWatch(choice, false, 0, 0, 0); age != expectedAge || probeCount != 1 {
+			t.Errorf("isProbeAnswered=%t age=%s expectedAge=%s probeCount=%d", isProbeAnswered, age, expectedAge, probeCount)
+		}
+	}
+}
+
 func TestHedgesThatLoseAreLimitedTenTimesAsMuch(t *testing.T) {
 	const requestCount = 100_000
 	for isLost, expectedCount := range map[bool]int{false: 256 + requestCount/10, true: 26 + requestCount/100} {
@@ -178,7 +195,7 @@ func TestHedgesThatLoseAreLimitedTenTimesAsMuch(t *testing.T) {
 				continue
 			}
 			if hedgeCount++; isLost {
-				watch.RecordLoss(delay)
+				watch.RecordOutcome(false, delay)
 			}
 		}
 		if hedgeCount < expectedCount-2 || hedgeCount > expectedCount+2 {
@@ -194,7 +211,7 @@ func TestLostHedgesOfSlowResponsesLeaveThoseOfSilentSources(t *testing.T) {
 	choice := newSeparateChoice(2)
 	for range 1000 {
 		if watch, age := runWatch(choice, true, 0, 0, 0); age > 0 {
-			watch.RecordLoss(age)
+			watch.RecordOutcome(false, age)
 		}
 	}
 	if _, age := runWatch(choice, false, 0, 0, 0); age != lateLimit {

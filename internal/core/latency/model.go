@@ -2,7 +2,7 @@
 // each source (source.go), orders sources (rank.go), and times and budgets hedges (hedge.go, budget.go).
 //
 // The package reads no clock and does no I/O. Each now is a monotonic, non-negative offset from one origin per Model.
-// No function allocates, and all are safe for concurrent use. Concurrent samples may overwrite each other, which only drops one.
+// No function of a request allocates, and all are safe for concurrent use. Concurrent samples may overwrite each other, which only drops one.
 //
 // Invariant: its results affect cost and latency only. A slow or failed source is ordered last, and never excluded.
 package latency
@@ -30,6 +30,9 @@ type Model struct {
 	sourceCount, openCount atomic.Int64
 	drawCount              atomic.Uint64
 	hedgeBudgets           [hedgeCauseCount]Budget
+	probeBudget            Budget
+	// hasInterimResponses is false until a source sends one. Proxies may never do so.
+	hasInterimResponses atomic.Bool
 }
 
 // GetTypicalLatency returns the median of all samples, or 0 before the first.

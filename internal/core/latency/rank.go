@@ -15,18 +15,21 @@ const (
 	sameMachinePenalty = time.Hour
 	silencePenalty     = 2 * sameMachinePenalty
 	failurePenalty     = 2 * silencePenalty
+	hangPenalty        = 2 * failurePenalty // A request to a hung source takes longer to fail.
 )
 
 // computeCost returns 0 for every source within slowLimit, so that noise does not move load between healthy sources.
 func (source *Source) computeCost(slowLimit, now time.Duration) time.Duration {
 	source.ProbeIfSilent(now)
-	if age := source.failedAt.getAge(now, never); age < AvoidancePeriod {
-		return failurePenalty - age // If all have failed, each gets its turn.
-	}
-	prediction := source.predictLatency(slowLimit, now)
+	prediction, silence := source.predictLatency(slowLimit, now), source.getLongestSilence(now)
+	failureAge := min(source.failedAt.getAge(now, never), AvoidancePeriod) // If all have failed, each gets its turn.
 	switch {
-	case source.getLongestSilence(now) >= source.model.getLateLimit():
-		return silencePenalty + min(prediction, sameMachinePenalty/2)
+	case silence >= AvoidancePeriod:
+		return hangPenalty - failureAge
+	case failureAge < AvoidancePeriod:
+		return failurePenalty - failureAge
+	case silence >= source.model.getLateLimit():
+		return silencePenalty + prediction
 	case prediction > slowLimit || source.isAboveLoadBound():
 		return prediction
 	}
@@ -39,7 +42,7 @@ func (source *Source) IsHealthy(now time.Duration) bool {
 }
 
 // Rank sorts items, which are in the caller's order of preference. The healthy ones keep that order. The slow ones follow by
-// their predicted latency, then the silent ones, and then those that have failed.
+// their predicted latency, then the silent ones, those that have failed, and those that have been silent for AvoidancePeriod.
 func Rank[Item any](items []Item, getSource func(Item) *Source, now time.Duration) {
 	computeCost := func(item Item) time.Duration {
 		source := getSource(item)

@@ -2,6 +2,7 @@ package latency
 
 import (
 	"math"
+	"net/url"
 	"sync/atomic"
 	"time"
 )
@@ -71,17 +72,20 @@ func (model *Model) NewSource(machine *Machine, probe func()) *Source {
 	return source
 }
 
-// AssignMachines returns the argument of NewSource for each of hostNames. If all names are equal, as in a local cluster,
-// each source is its own machine.
-func AssignMachines(hostNames []string) []*Machine {
-	machines, machineByName := make([]*Machine, len(hostNames)), map[string]*Machine{}
-	for index, name := range hostNames {
+// AssignMachines returns the argument of NewSource for each of urls, by its host name. If all names are equal, as in a
+// local cluster, each source is its own machine.
+func AssignMachines(urls []string) []*Machine {
+	machines, machineByName := make([]*Machine, len(urls)), map[string]*Machine{}
+	for index, name := range urls {
+		if parsed, err := url.Parse(name); err == nil {
+			name = parsed.Hostname()
+		}
 		if machineByName[name] == nil {
 			machineByName[name] = new(Machine)
 		}
 		machines[index] = machineByName[name]
 	}
-	if len(machineByName) == 1 || len(machineByName) == len(hostNames) {
+	if len(machineByName) == 1 || len(machineByName) == len(urls) {
 		clear(machines)
 	}
 	return machines
@@ -112,11 +116,23 @@ func (source *Source) RecordResponse(now time.Duration) {
 func (source *Source) RecordLatency(latency, now time.Duration) {
 	latency = max(latency, 0)
 	source.RecordResponse(now)
+	source.addSample(latency, now)
+	source.model.typical.AddSample(latency, latency)
+}
+
+func (source *Source) addSample(latency, now time.Duration) {
 	source.own.addSample(latency, now)
 	if source.machine != &source.own {
 		source.machine.addSample(latency, now)
 	}
-	source.model.typical.AddSample(latency, latency)
+}
+
+// RecordInterim is RecordLatency for an interim response. latency excludes the delay that the request has asked for.
+func (source *Source) RecordInterim(latency, now time.Duration) {
+	if !source.model.hasInterimResponses.Load() {
+		source.model.hasInterimResponses.Store(true)
+	}
+	source.RecordLatency(latency, now)
 }
 
 // RecordFailure orders the source last for AvoidancePeriod.

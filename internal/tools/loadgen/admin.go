@@ -47,7 +47,7 @@ func (admin *adminClient) sendRequest(ctx context.Context, method, baseURL, path
 		Client: admin.httpClient, Method: method, Endpoint: strings.TrimSuffix(baseURL, "/"), Path: path, Token: admin.token, Timeout: timeout,
 	})
 	if status, isStatus := errors.AsType[*httputil.StatusError](err); isStatus {
-		return nil, fmt.Errorf("url=%s: %w", baseURL, &statusError{status.StatusCode, string(status.Body)})
+		return nil, fmt.Errorf("url=%s: %w", baseURL, &statusError{status: status.StatusCode, body: string(status.Body)})
 	}
 	return body, err
 }

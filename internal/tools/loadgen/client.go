@@ -3,18 +3,16 @@ package loadgen
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/latency"
 )
 
-const maxAttemptCount = 3 // per request and per hedge
-
-// client sends verified reads and uploads to random nodes of a region. It keeps no cache and knows no
-// placement. It fails over after a connection error, but never after a response, so a 503 is a failure.
+// client sends verified reads and uploads to the nodes of a region. It keeps no cache and knows no placement. Like the
+// Go client it chooses and hedges through package latency, but it has its own sockets, which cost less CPU time.
+// It fails over after a connection error, but never after a response, so a 503 is a failure.
 type client struct {
 	protocol            Protocol
 	content             *Content
@@ -22,14 +20,16 @@ type client struct {
 	regions             []*region
 	createdAt           time.Time
 	bufferPool          sync.Pool
-	idleConnectionCount atomic.Int64
+	connectionCounts    connectionCounts
 	dialContext         context.Context // ends when the client closes
 	cancelDials         context.CancelFunc
-	hedgeBudget         requestBudget
-	probeBudget         requestBudget
+	stallTimeout        time.Duration // as client.Options.StallTimeout
 
-	failoverCount, hedgeCount, probeCount atomic.Uint64
-	wrongResponseCount                    atomic.Uint64 // includes attempts that lost to a hedge
+	isPlain                            bool // selects the rules of plain.go
+	plainHedgeBudget, plainProbeBudget latency.Budget
+
+	failoverCount, hedgeCount, lostHedgeCount, probeCount, redirectCount atomic.Uint64
+	wrongResponseCount                                                   atomic.Uint64 // includes attempts that lost to a hedge
 }
 
 func newClient(target Target, library *Library) (*client, error) {
@@ -37,7 +37,11 @@ func newClient(target Target, library *Library) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &client{protocol: target.Protocol, content: NewContent(library.Seed, library.Size), createdAt: time.Now()}
+	c := &client{
+		protocol: target.Protocol, content: NewContent(library.Seed, library.Size), createdAt: time.Now(),
+		stallTimeout: getRequestTimeout(library.Size) / stallsPerTimeout,
+		isPlain:      target.Protocol != nil, // Another store sends no interim responses.
+	}
 	c.bufferPool.New = func() any { return newBuffers(library.Size) }
 	if c.protocol == nil {
 		c.protocol = coralreelProtocol{}
@@ -46,13 +50,9 @@ func newClient(target Target, library *Library) (*client, error) {
 		c.authorizationHeader = "Authorization: Bearer " + target.Token + "\r\n"
 	}
 	for _, name := range regionNames {
-		r := &region{name: name, isProxy: target.ProxyURL != ""}
-		for _, entryURL := range target.listEntryURLs(name) {
-			pool, err := newConnectionPool(entryURL, &c.idleConnectionCount)
-			if err != nil {
-				return nil, err
-			}
-			r.endpoints = append(r.endpoints, &endpoint{connectionPool: pool})
+		r, err := c.newRegion(target, name)
+		if err != nil {
+			return nil, err
 		}
 		c.regions = append(c.regions, r)
 	}
@@ -75,137 +75,20 @@ func (c *client) getElapsed() time.Duration { return time.Since(c.createdAt) }
 
 func (c *client) recordResponse(e *endpoint) time.Duration {
 	now := c.getElapsed()
-	e.responseTime.Store(int64(now))
-	e.unansweredCount.Store(0)
+	e.source.RecordResponse(now)
 	return now
 }
 
-// operation is one request with its failovers and its hedge.
-type operation struct {
-	client      *client
-	region      *region
-	video       *Video
-	startOffset int64
-	lengthBytes int64 // execute sets it, unless isRange
-	isRange     bool
-	isUpload    bool
-	isViral     bool // it ignores the routes, as the Go client does for a video above a rate
-	canHedge    bool
-	isTraced    bool // it asks for Server-Timing
-	deadline    time.Time
-	bodyTimeout time.Duration                  // if positive, it replaces the deadline of a read once its header has arrived
-	onDone      func(id videoid.ID, err error) // called exactly once, by the deadline
-
-	// responseTime is client.getElapsed() when the latency measurement ended, or 0 before.
-	responseTime  atomic.Int64
-	tracedAttempt atomic.Pointer[tracedAttempt]
-
-	mutex        sync.Mutex
-	endpoint     *endpoint   // of the latest attempt
-	watchdog     *time.Timer // nil if the operation cannot hedge
-	runningCount int         // 1, or 2 while the request and its hedge race
-	isDone       bool
-}
-
-// execute returns when the original request ends. A hedge may have called onDone earlier or may do so later.
-// isReusable says that no other goroutine refers to the operation.
-func (o *operation) execute() (isReusable bool) {
-	if !o.isRange {
-		o.lengthBytes = o.client.content.GetSizeBytes(o.video.Index)
+// selectEndpoint returns an index in route.endpoints. excludedIndex may be latency.NoIndex.
+func (c *client) selectEndpoint(route *route, excludedIndex int, now time.Duration) int {
+	if c.isPlain {
+		return route.selectPlainEndpoint(excludedIndex, now)
 	}
-	o.client.hedgeBudget.recordRequest()
-	o.client.probeBudget.recordRequest()
-	first := o.selectFirstEndpoint()
-	o.mutex.Lock()
-	o.endpoint, o.runningCount = first, 1
-	isWatched := o.canHedge && len(o.region.endpoints) > 1
-	if isWatched && o.watchdog == nil {
-		o.watchdog = time.AfterFunc(hedgeDelay, o.hedgeIfUnresponsive)
-	} else if isWatched {
-		o.watchdog.Reset(hedgeDelay)
-	}
-	o.mutex.Unlock()
-	o.sendWithFailover(first)
-	o.mutex.Lock() // hedgeIfUnresponsive resets the watchdog before it unlocks.
-	defer o.mutex.Unlock()
-	return !isWatched || o.watchdog.Stop()
-}
-
-func (o *operation) hedgeIfUnresponsive() {
-	o.mutex.Lock()
-	current, wasDone := o.endpoint, o.isDone
-	o.mutex.Unlock()
-	isUnresponsive := !wasDone && o.client.hedgeBudget.canUse(hedgeLimit) && o.client.hasStoppedResponding(current)
-
-	o.mutex.Lock()
-	shouldHedge := !o.isDone && isUnresponsive && o.endpoint == current && o.client.hedgeBudget.tryUse(hedgeLimit)
-	if shouldHedge {
-		o.runningCount++
-	} else if !o.isDone {
-		o.watchdog.Reset(recheckInterval)
-	}
-	o.mutex.Unlock()
-	if shouldHedge {
-		o.client.hedgeCount.Add(1)
-		o.sendWithFailover(o.client.selectEndpoint(o.region, current))
-	}
-}
-
-func (o *operation) sendWithFailover(e *endpoint) {
-	for attemptCount := 1; ; attemptCount++ {
-		id, err := o.sendOnce(e)
-		if !isConnectionError(err) || errors.Is(err, errConnectionLimit) || o.region.isProxy || !time.Now().Before(o.deadline) {
-			o.endAttempts(id, err)
-			return
-		}
-		e.isEjected.Store(true)
-		e.closeIdleConnections(false) // they most likely broke as well
-		e = o.client.selectEndpoint(o.region, e)
-		o.mutex.Lock()
-		o.endpoint = e
-		isDone := o.isDone
-		o.mutex.Unlock()
-		if attemptCount < maxAttemptCount { // Also if the hedge has already served the request from another node.
-			o.client.failoverCount.Add(1)
-		}
-		if isDone || attemptCount == maxAttemptCount {
-			o.endAttempts(id, err)
-			return
-		}
-	}
-}
-
-func (o *operation) sendOnce(e *endpoint) (id videoid.ID, err error) {
-	e.unansweredCount.Add(1)
-	err = o.client.withConnection(e, o.deadline, func(connection net.Conn, memory *buffers) (isReusable bool, err error) {
-		if !o.isUpload {
-			return o.readVideo(e, connection, memory)
-		}
-		id, isReusable, err = o.uploadVideo(e, connection, memory)
-		return isReusable, err
-	})
-	return id, err
-}
-
-// endAttempts completes the operation, unless it failed and its other branch may still succeed.
-// Wrong bytes always fail it.
-func (o *operation) endAttempts(id videoid.ID, err error) {
-	isWrong := errors.Is(err, errWrongBytes)
-	if isWrong {
-		o.client.wrongResponseCount.Add(1)
-	}
-	o.mutex.Lock()
-	o.runningCount--
-	isDeciding := !o.isDone && (err == nil || isWrong || o.runningCount == 0)
-	o.isDone = o.isDone || isDeciding
-	o.mutex.Unlock()
-	if isDeciding {
-		o.onDone(id, err)
-	}
+	return route.Select(excludedIndex, now)
 }
 
 func isConnectionError(err error) bool {
-	return err != nil && getStatus(err) == 0 && !errors.Is(err, errWrongBytes)
+	return err != nil && getStatus(err) == 0 && !errors.Is(err, errWrongBytes) && !errors.Is(err, errHedgeLost)
 }
 
 // getStatus returns the HTTP status behind err, or 0.

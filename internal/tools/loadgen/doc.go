@@ -2,7 +2,7 @@
 //
 // A schedule (schedule.go) decides when each request is due, which video it names and whether that
 // video is hot. It never looks at a response or at the server's tiers. A client (client.go) sends
-// each request as a load balancer would, and compares every byte with a function of the seed
+// each request as the Go client would, and compares every byte with a function of the seed
 // (content.go). A Result (result.go) holds raw histograms, so results of several instances merge
 // exactly, and Summarize derives every reported figure from them.
 //

@@ -1,50 +1,85 @@
 package loadgen
 
 import (
-	"cmp"
 	"math/rand/v2"
-	"sync"
+	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/core/routing"
 )
 
-// endpoint is one node as a load balancer sees it: a connection pool and a health state.
+const probeTimeout = time.Second
+
+// endpoint is one node as a client sees it.
 type endpoint struct {
 	*connectionPool
+	url       string
+	source    *latency.Source
+	isProbing atomic.Bool
+}
 
-	responseTime    atomic.Int64 // client.getElapsed() when the node last sent bytes
-	unansweredCount atomic.Int64 // requests sent since responseTime
-	isEjected       atomic.Bool  // new requests avoid the node until it answers a health probe
-
-	probeMutex   sync.Mutex
-	probeDone    chan struct{} // non-nil while a probe is in flight
-	probeEndTime time.Duration // client.getElapsed() when the last probe ended
+// route is the set of endpoints that can take a request.
+type route struct {
+	endpoints      []*endpoint
+	latency.Choice // of endpoints, at the same indexes
 }
 
 // region is the set of endpoints that one region's clients use.
 type region struct {
-	name      string
-	endpoints []*endpoint
-	router    routing.Router // of endpoints; the zero value has no routes
-	isProxy   bool           // The only endpoint is a proxy. Failover is its job, so a request has one attempt.
+	route
+	name           string
+	model          latency.Model
+	endpointByHost map[string]*endpoint
+	router         routing.Router // of endpoints; the zero value has no routes
+	isProxy        bool           // The only endpoint is a proxy. Failover is its job, so a request has one attempt.
 }
 
-// selectEndpoint draws uniformly among the region's endpoints, avoiding ejected ones and excluded.
-// If every draw fails it returns the last, because a load balancer fails open.
-func (c *client) selectEndpoint(r *region, excluded *endpoint) *endpoint {
-	const maxDrawCount = 16
-	var selected *endpoint
-	for range maxDrawCount {
-		candidate := r.endpoints[rand.IntN(len(r.endpoints))]
-		if candidate == excluded {
-			continue
+// newRegion shuffles the endpoints, so that the nodes of one machine do not get their turns in sequence.
+func (c *client) newRegion(target Target, name string) (*region, error) {
+	r := &region{name: name, isProxy: target.ProxyURL != "", endpointByHost: map[string]*endpoint{}}
+	urls := target.listEntryURLs(name)
+	rand.Shuffle(len(urls), func(left, right int) { urls[left], urls[right] = urls[right], urls[left] })
+	for index, machine := range latency.AssignMachines(urls) {
+		pool, err := newConnectionPool(urls[index], &c.connectionCounts)
+		if err != nil {
+			return nil, err
 		}
-		if selected = candidate; !selected.isEjected.Load() {
-			break
-		}
-		c.startProbe(selected, ejectedProbeInterval)
+		e := &endpoint{connectionPool: pool, url: urls[index]}
+		e.source = r.model.NewSource(machine, func() { c.startProbe(e) })
+		r.endpoints, r.Sources, r.endpointByHost[e.host] = append(r.endpoints, e), append(r.Sources, e.source), e
 	}
-	return cmp.Or(selected, excluded)
+	return r, nil
+}
+
+// startProbe sends GET /healthz, unless a probe is in flight. The endpoint is silent until it responds.
+func (c *client) startProbe(e *endpoint) {
+	if e.isProbing.Swap(true) {
+		return
+	}
+	c.probeCount.Add(1)
+	e.source.RecordRequest(c.getElapsed())
+	go func() {
+		defer e.isProbing.Store(false)
+		var response smallResponse
+		err := c.withConnection(e.connectionPool, time.Now().Add(probeTimeout), func(connection net.Conn, _ *buffers) (_ bool, err error) {
+			response, err = e.requestHealth(connection)
+			return response.isReusable, err
+		})
+		if response.status == http.StatusServiceUnavailable {
+			e.source.RecordFailure(c.getElapsed())
+		}
+		if err == nil {
+			c.recordResponse(e)
+		}
+	}()
+}
+
+func (e *endpoint) requestHealth(connection net.Conn) (smallResponse, error) {
+	if _, err := connection.Write([]byte("GET /healthz HTTP/1.1\r\nHost: " + e.host + "\r\n\r\n")); err != nil {
+		return smallResponse{}, err
+	}
+	return readSmallResponse(connection)
 }

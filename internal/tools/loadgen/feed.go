@@ -33,14 +33,14 @@ func (r *run) finishView(request arrival, first *operation, outcome measurement)
 	for outcome.err == nil && outcome.lengthBytes < sizeBytes {
 		startTime, done := r.client.getElapsed(), make(chan error, 1)
 		slice := &operation{
-			client: r.client, region: first.region, video: first.video, canHedge: true, deadline: time.Now().Add(r.timeout),
+			client: r.client, region: first.region, video: first.video, play: first.play, canHedge: true, deadline: time.Now().Add(r.timeout),
 			isRange: true, startOffset: outcome.lengthBytes, lengthBytes: min(sliceBytes, sizeBytes-outcome.lengthBytes),
 			onDone: func(_ videoid.ID, err error) { done <- err },
 		}
 		go slice.execute() // A hedge may finish before execute returns.
 		err := <-done
 		latency := time.Duration(slice.responseTime.Load()) - startTime
-		r.recorder.recordPart(request, KindSlice, measurement{latency: latency, lengthBytes: slice.lengthBytes, err: err})
+		r.recorder.recordPart(request, KindSlice, measurement{latency: latency, lengthBytes: slice.lengthBytes, err: err, isHedged: slice.isHedged})
 		if outcome.lengthBytes += slice.lengthBytes; err != nil {
 			outcome.err = fmt.Errorf("%w: offset=%d sizeBytes=%d: %w", errViewTruncated, slice.startOffset, sizeBytes, err)
 		}

@@ -43,7 +43,7 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 	}
 	startStatistics := r.getClientStatistics()
 	if r.Workload.WarmUp == 0 { // Requests that ran before this goroutine belong to the measurement.
-		startStatistics = ClientStatistics{CPUSeconds: startStatistics.CPUSeconds}
+		startStatistics = ClientStatistics{CPUSeconds: startStatistics.CPUSeconds, DialCount: startStatistics.DialCount}
 	}
 	r.meter.sampleProcesses(ctx, "")
 	r.meter.resetUsage()
@@ -64,11 +64,7 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 			r.Logger.Info("fault", "action", r.Fault.Name, "node", failedName)
 		}
 	}
-	r.result.Client.Completed.addWork(startStatistics.Completed, -1)
-	r.result.Client.CPUSeconds -= startStatistics.CPUSeconds
-	r.result.Client.FailoverCount -= startStatistics.FailoverCount
-	r.result.Client.HedgeCount -= startStatistics.HedgeCount
-	r.result.Client.ProbeCount -= startStatistics.ProbeCount
+	r.result.Client.addMeasuredCounts(&startStatistics, -1)
 	return nil
 }
 
@@ -84,11 +80,15 @@ func (r *run) computeSampleLead(sampleLength time.Duration) time.Duration {
 func (r *run) getClientStatistics() ClientStatistics {
 	usage, _ := readProcessUsage(os.Getpid()) // zero on a system without /proc
 	return ClientStatistics{
-		Completed:     r.recorder.getCompletedWork(),
-		CPUSeconds:    usage.CPUSeconds,
-		FailoverCount: r.client.failoverCount.Load(),
-		HedgeCount:    r.client.hedgeCount.Load(),
-		ProbeCount:    r.client.probeCount.Load(),
+		Completed:      r.recorder.getCompletedWork(),
+		CPUSeconds:     usage.CPUSeconds,
+		FailoverCount:  r.client.failoverCount.Load(),
+		HedgeCount:     r.client.hedgeCount.Load(),
+		LostHedgeCount: r.client.lostHedgeCount.Load(),
+		RedirectCount:  r.client.redirectCount.Load(),
+		DialCount:      uint64(r.client.connectionCounts.dialCount.Load()),
+		PageNodeCount:  r.pageNodeCount.Load(),
+		ProbeCount:     r.client.probeCount.Load(),
 	}
 }
 

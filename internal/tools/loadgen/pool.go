@@ -22,15 +22,18 @@ const (
 	dialTimeout      = 5 * time.Second
 )
 
+// connectionCounts is shared by the pools of a client.
+type connectionCounts struct{ idleCount, dialCount atomic.Int64 }
+
 // connectionPool holds keep-alive connections to one node.
 //
 // A request that finds no idle connection takes the next that is released or dialed, and the pool dials
 // one at a time while any request waits. If each such request dialed, one short stall would start
 // thousands of dials, whose cost would keep the generator stalled (journal/load-generator.md).
 type connectionPool struct {
-	host, address  string
-	dial           func(ctx context.Context, network, address string) (net.Conn, error)
-	totalIdleCount *atomic.Int64 // shared by the client's pools
+	host, address string
+	dial          func(ctx context.Context, network, address string) (net.Conn, error)
+	counts        *connectionCounts
 	// If maxBusyCount is positive, no request waits: it dials, or fails if busyCount attempts are already in progress.
 	maxBusyCount int64
 	busyCount    atomic.Int64
@@ -48,16 +51,16 @@ type dialResult struct {
 	err        error
 }
 
-func newConnectionPool(nodeURL string, totalIdleCount *atomic.Int64) (*connectionPool, error) {
+func newConnectionPool(nodeURL string, counts *connectionCounts) (*connectionPool, error) {
 	parsedURL, err := url.Parse(nodeURL)
 	if err != nil || parsedURL.Host == "" || (parsedURL.Scheme != "http" && parsedURL.Scheme != "https") {
 		return nil, fmt.Errorf("invalid url=%q: expected http://HOST:PORT or https://HOST:PORT", nodeURL)
 	}
 	pool := &connectionPool{
-		host:           parsedURL.Host,
-		address:        net.JoinHostPort(parsedURL.Hostname(), cmp.Or(parsedURL.Port(), parsedURL.Scheme)),
-		dial:           new(net.Dialer).DialContext,
-		totalIdleCount: totalIdleCount,
+		host:    parsedURL.Host,
+		address: net.JoinHostPort(parsedURL.Hostname(), cmp.Or(parsedURL.Port(), parsedURL.Scheme)),
+		dial:    new(net.Dialer).DialContext,
+		counts:  counts,
 	}
 	if parsedURL.Scheme == "https" {
 		pool.dial = new(tls.Dialer).DialContext
@@ -75,7 +78,7 @@ func (pool *connectionPool) acquireConnection(ctx context.Context, deadline time
 		connection := pool.idleConnections[index]
 		pool.idleConnections = slices.Delete(pool.idleConnections, index, index+1)
 		pool.mutex.Unlock()
-		pool.totalIdleCount.Add(-1)
+		pool.counts.idleCount.Add(-1)
 		return connection, nil
 	}
 	if pool.maxBusyCount > 0 {
@@ -107,6 +110,7 @@ func (pool *connectionPool) acquireConnection(ctx context.Context, deadline time
 func (pool *connectionPool) dialWhileWaiting(ctx context.Context) {
 	for isDialing := true; isDialing; {
 		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+		pool.counts.dialCount.Add(1)
 		connection, err := pool.dial(dialContext, "tcp", pool.address)
 		cancel()
 		if err == nil {
@@ -138,11 +142,11 @@ func (pool *connectionPool) keepConnection(connection net.Conn) bool {
 	case len(pool.waiters) > 0:
 		pool.waiters[0] <- dialResult{connection: connection}
 		pool.waiters = pool.waiters[1:]
-	case pool.isClosed || (len(pool.idleConnections) > 0 && pool.totalIdleCount.Load() >= maxIdleConnectionCount):
+	case pool.isClosed || (len(pool.idleConnections) > 0 && pool.counts.idleCount.Load() >= maxIdleConnectionCount):
 		return false
 	default:
 		pool.idleConnections = append(pool.idleConnections, connection)
-		pool.totalIdleCount.Add(1)
+		pool.counts.idleCount.Add(1)
 	}
 	return true
 }
@@ -153,7 +157,7 @@ func (pool *connectionPool) closeIdleConnections(isFinal bool) {
 	connections := pool.idleConnections
 	pool.idleConnections, pool.isClosed = nil, pool.isClosed || isFinal
 	pool.mutex.Unlock()
-	pool.totalIdleCount.Add(-int64(len(connections)))
+	pool.counts.idleCount.Add(-int64(len(connections)))
 	for _, connection := range connections {
 		_ = connection.Close()
 	}

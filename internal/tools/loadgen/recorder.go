@@ -26,6 +26,8 @@ func getFailureCause(err error) string {
 		return causeWrongBytes
 	case errors.Is(err, errViewTruncated) && getStatus(err) != http.StatusNotFound:
 		return errViewTruncated.Error()
+	case errors.Is(err, errNoPlayURLs):
+		return errNoPlayURLs.Error()
 	case errors.Is(err, errNotSent):
 		return errNotSent.Error()
 	case errors.Is(err, errConnectionLimit):
@@ -45,6 +47,7 @@ type measurement struct {
 	lengthBytes  int64
 	err          error
 	waits        *Waits // nil unless the request was traced
+	isHedged     bool
 }
 
 // recorder collects measurements by kind, region and the window of their scheduled time.
@@ -121,6 +124,9 @@ func (r *recorder) getCompletedWork() Work {
 
 func (r *recorder) addMeasurement(request arrival, kind Kind, outcome *measurement) {
 	series := &r.series[(request.offset-r.warmUp)/WindowLength][request.regionIndex][kind]
+	if outcome.isHedged {
+		series.HedgeCount++
+	}
 	if outcome.err != nil {
 		series.Latency.failureCount++
 		series.FailureLatency.addLatency(outcome.latency)

@@ -27,6 +27,9 @@ func FormatReport(result *Result) string {
 		fmt.Fprintf(&text, "Fault: %s %s at %s; it held %d hot videos, whose reads in its region are listed as \"held\"\n",
 			fault.Name, fault.Node, time.Duration(fault.WindowIndex)*WindowLength, fault.HeldVideoCount)
 	}
+	if result.SlowShare > 0 {
+		fmt.Fprintf(&text, "Slow machines: a changing %g%% of the nodes was starved\n", 100*result.SlowShare)
+	}
 	tables := [][]string{formatKindRows(summary), formatBreakdownRows("p99", summary.Kinds)}
 	if result.KindsWithoutLagging != nil {
 		title := fmt.Sprintf("p99 without %d lagging instances", result.LaggingCount)
@@ -72,6 +75,20 @@ func FormatBriefReport(result *Result) string {
 	}
 	line += fmt.Sprintf(" | cold_p99_ms=%.0f failed=%d cpu_us_per_read=%.0f lag_p99_ms=%.1f",
 		summary.Kinds[KindCold.String()].GetWorstRegionP99(), failureCount, summary.MicrosecondsPerRead, summary.LagP99)
+	line += fmt.Sprintf(" hot_hedged=%.2f%% cold_hedged=%.2f%%",
+		summary.Kinds[KindHot.String()].GetHedgedPercent(), summary.Kinds[KindCold.String()].GetHedgedPercent())
+	if result.SlowShare > 0 {
+		line += fmt.Sprintf(" slow_share=%g", result.SlowShare)
+	}
+	if result.Workload.IsPlain {
+		line += " plain_client=true"
+	}
+	if result.Workload.IsCapped {
+		line += " capped=true"
+	}
+	if result.Workload.IsSteered {
+		line += fmt.Sprintf(" steered=true connections_per_view=%.2f", result.computeCountPerView(result.Client.DialCount))
+	}
 	if result.Workload.HasRetries {
 		line += formatBriefGoodput(result)
 	}
@@ -85,11 +102,11 @@ func FormatBriefReport(result *Result) string {
 }
 
 func formatKindRows(summary *Summary) []string {
-	rows := []string{"kind\trequests\tfailed\tp50\tp99\tp99.9\tmax"}
+	rows := []string{"kind\trequests\tfailed\thedged\tp50\tp99\tp99.9\tmax"}
 	for kind := range kindCount {
 		if requests, ok := summary.Kinds[kind.String()]; ok {
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\t%s\t%s\t%s", kind, formatCount(float64(requests.RequestCount)),
-				requests.FailureCount, requests.P50, requests.P99, requests.P999, requests.Max))
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%.2f%%\t%s\t%s\t%s\t%s", kind, formatCount(float64(requests.RequestCount)),
+				requests.FailureCount, requests.GetHedgedPercent(), requests.P50, requests.P99, requests.P999, requests.Max))
 		}
 	}
 	return rows
@@ -163,6 +180,10 @@ func formatUsageRows(result *Result) []string {
 		rows = append(rows, fmt.Sprintf("Steady state\t%t: %s demotions for %s uploads in %s", summary.IsSteady,
 			formatCount(servers.DemotionCount), formatCount(float64(client.Completed.UploadCount)), result.Workload.Duration))
 	}
+	if result.Workload.IsSteered {
+		rows = append(rows, fmt.Sprintf("Connections\t%.2f opened per view; new viewers, of ten reads each, need at least %.2f",
+			result.computeCountPerView(client.DialCount), result.computeCountPerView(client.PageNodeCount)))
+	}
 	if result.LaggingCount > 0 {
 		rows = append(rows, fmt.Sprintf("Lagging instances\t%d of %d had over %s of lag at p99", result.LaggingCount, result.InstanceCount, maxLag))
 	}
@@ -170,8 +191,18 @@ func formatUsageRows(result *Result) []string {
 		fmt.Sprintf("Moves\t%s demotions, %s promotions, %s repaired records",
 			formatCount(servers.DemotionCount), formatCount(servers.PromotionCount), formatCount(servers.RepairCount)),
 		fmt.Sprintf("Demotion queue\t%s at the start, %s at the end", formatCount(servers.QueueLength-servers.QueueGrowth), formatCount(servers.QueueLength)),
-		fmt.Sprintf("Generator\t%.2f cores, lag %s at p99, %d failovers, %d hedges, %d health probes, %d retries",
-			client.CPUSeconds/seconds, summary.LagP99, client.FailoverCount, client.HedgeCount, client.ProbeCount, client.RetryCount))
+		fmt.Sprintf("Generator\t%.2f cores, lag %s at p99, %d failovers, %d hedges (%d lost), %d health probes, %d redirects, %d retries",
+			client.CPUSeconds/seconds, summary.LagP99, client.FailoverCount, client.HedgeCount, client.LostHedgeCount,
+			client.ProbeCount, client.RedirectCount, client.RetryCount))
+}
+
+// computeCountPerView takes every read as a view, except in the feed.
+func (result *Result) computeCountPerView(count uint64) float64 {
+	viewCount := result.Summary.ReadCount
+	if result.Workload.Pattern == PatternFeed {
+		viewCount = result.Summary.Kinds[KindView.String()].RequestCount
+	}
+	return divideOrZero(float64(count), float64(viewCount))
 }
 
 func formatCount(count float64) string { return humanize.Comma(int64(count + 0.5)) }

@@ -17,8 +17,9 @@ var errWrongBytes = errors.New("wrong bytes")
 
 // statusError is a complete response with an unexpected status.
 type statusError struct {
-	status int
-	body   string
+	status   int
+	body     string
+	location string
 }
 
 func (err *statusError) Error() string {
@@ -30,6 +31,7 @@ type responseHeader struct {
 	status        int
 	contentLength int64 // -1 if absent
 	isClosing     bool
+	location      []byte
 }
 
 // parseResponseHeader parses an HTTP/1.x header, without its final empty line. It does not allocate:
@@ -54,6 +56,8 @@ func parseResponseHeader(data []byte) (responseHeader, error) {
 			header.contentLength = int64(contentLength)
 		} else if value, ok := cutFieldName(line, "connection:"); ok {
 			header.isClosing = bytes.EqualFold(value, []byte("close"))
+		} else if value, ok := cutFieldName(line, "location:"); ok {
+			header.location = value
 		}
 	}
 	return header, nil
@@ -66,20 +70,23 @@ func cutFieldName(line []byte, name string) (value []byte, ok bool) {
 	return bytes.TrimSpace(line[len(name):]), true
 }
 
-// readResponseHeader reads until buffer holds a whole header. It returns all the bytes that it read,
-// and the length of the header among them.
-func readResponseHeader(source io.Reader, buffer []byte) (received []byte, headerBytes int, err error) {
-	for len(received) < len(buffer) {
-		byteCount, err := source.Read(buffer[len(received):])
-		received = buffer[:len(received)+byteCount]
+// readResponseHeader reads until buffer, which starts with filledBytes of input, holds a whole header. It returns
+// all the input, and the length of the header in it.
+func readResponseHeader(source io.Reader, buffer []byte, filledBytes int) (received []byte, headerBytes int, err error) {
+	for received = buffer[:filledBytes]; ; {
 		if index := bytes.Index(received, []byte("\r\n\r\n")); index >= 0 {
 			return received, index + len("\r\n\r\n"), nil
 		}
 		if err != nil {
 			return nil, 0, err
 		}
+		if len(received) == len(buffer) {
+			return nil, 0, fmt.Errorf("response header exceeds maxBytes=%d", len(buffer))
+		}
+		var byteCount int
+		byteCount, err = source.Read(buffer[len(received):])
+		received = buffer[:len(received)+byteCount]
 	}
-	return nil, 0, fmt.Errorf("response header exceeds maxBytes=%d", len(buffer))
 }
 
 // smallResponse is a response that carries no video bytes.

@@ -14,7 +14,7 @@ func FuzzParseResponseHeader(f *testing.F) {
 	f.Add("HTTP/1.1 206 Partial Content\r\nX-Content-Length: 9\r\ncontent-length:  12 \r\nConnection: Close\r\n\r\n")
 	f.Add("HTTP/1.0 200 OK\r\n\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		received, headerBytes, err := readResponseHeader(iotest.OneByteReader(strings.NewReader(text)), make([]byte, 256))
+		received, headerBytes, err := readResponseHeader(iotest.OneByteReader(strings.NewReader(text)), make([]byte, 256), 0)
 		if err != nil {
 			return
 		}

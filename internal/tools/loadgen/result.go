@@ -20,7 +20,8 @@ type Result struct {
 	StartAt       time.Time          `json:"start_at"`
 	InstanceCount int                `json:"instances"`
 	Fault         *FaultRecord       `json:"fault,omitempty"`
-	Failures      map[string]Failure `json:"failures"` // by cause
+	SlowShare     float64            `json:"slow_share,omitempty"` // of the nodes that were starved at any time
+	Failures      map[string]Failure `json:"failures"`             // by cause
 	Client        ClientStatistics   `json:"client"`
 	Processes     map[string]Usage   `json:"processes"`
 	// SampleLead is how long before the measured interval Processes and Client start to count.
@@ -44,6 +45,7 @@ type Series struct {
 	Region         string         `json:"region"`
 	WindowIndex    int            `json:"window"`
 	Bytes          int64          `json:"bytes"` // of successful requests
+	HedgeCount     uint64         `json:"hedges,omitempty"`
 	Latency        Histogram      `json:"latency"`
 	FailureLatency Histogram      `json:"failure_latency,omitzero"`
 	Waits          WaitsByLatency `json:"waits,omitzero"` // of the traced reads
@@ -80,16 +82,33 @@ func (work *Work) addWork(other Work, sign int64) {
 type ClientStatistics struct {
 	// Completed is the work that ended, rather than was scheduled, in the measured interval. It is the
 	// work that the sampled usage covers, even if the servers fell behind.
-	Completed     Work      `json:"completed"`
-	CPUSeconds    float64   `json:"cpu_seconds"`
-	FailoverCount uint64    `json:"failovers"`
-	HedgeCount    uint64    `json:"hedges"`
-	ProbeCount    uint64    `json:"health_probes"`
-	Lag           Histogram `json:"lag"` // from the scheduled time until the request started
+	Completed      Work      `json:"completed"`
+	CPUSeconds     float64   `json:"cpu_seconds"`
+	FailoverCount  uint64    `json:"failovers"`
+	HedgeCount     uint64    `json:"hedges"`
+	LostHedgeCount uint64    `json:"lost_hedges"` // whose original request was answered first
+	RedirectCount  uint64    `json:"redirects"`
+	DialCount      uint64    `json:"dials"`
+	PageNodeCount  uint64    `json:"page_nodes,omitempty"` // the sum of the distinct nodes of each ten reads with play URLs
+	ProbeCount     uint64    `json:"health_probes"`
+	Lag            Histogram `json:"lag"` // from the scheduled time until the request started
 	// The warm-up counts toward these two, because one occurrence breaks a promise.
 	WrongResponseCount uint64 `json:"wrong_responses"`
 	NotFoundCount      uint64 `json:"not_found_responses"`
 	RetryCount         uint64 `json:"retries"` // also of the warm-up
+}
+
+// addMeasuredCounts adds or subtracts the counts that cover only the measured interval.
+func (statistics *ClientStatistics) addMeasuredCounts(other *ClientStatistics, sign int64) {
+	statistics.Completed.addWork(other.Completed, sign)
+	statistics.CPUSeconds += float64(sign) * other.CPUSeconds
+	statistics.FailoverCount += uint64(sign) * other.FailoverCount
+	statistics.HedgeCount += uint64(sign) * other.HedgeCount
+	statistics.LostHedgeCount += uint64(sign) * other.LostHedgeCount
+	statistics.RedirectCount += uint64(sign) * other.RedirectCount
+	statistics.DialCount += uint64(sign) * other.DialCount
+	statistics.PageNodeCount += uint64(sign) * other.PageNodeCount
+	statistics.ProbeCount += uint64(sign) * other.ProbeCount
 }
 
 // CheckIntegrity returns an error if any read got wrong bytes or a 404.
@@ -158,6 +177,7 @@ func (result *Result) addResult(other *Result) {
 	result.InstanceCount += other.InstanceCount
 	result.SampleLead = max(result.SampleLead, other.SampleLead)
 	result.Fault = cmp.Or(result.Fault, other.Fault)
+	result.SlowShare = max(result.SlowShare, other.SlowShare)
 	result.Series = append(result.Series, other.Series...)
 	result.UnsampledProcesses = append(result.UnsampledProcesses, other.UnsampledProcesses...)
 	maps.Copy(result.Processes, other.Processes)
@@ -165,11 +185,7 @@ func (result *Result) addResult(other *Result) {
 		failure.Count += result.Failures[cause].Count
 		result.Failures[cause] = failure
 	}
-	result.Client.Completed.addWork(other.Client.Completed, 1)
-	result.Client.CPUSeconds += other.Client.CPUSeconds
-	result.Client.FailoverCount += other.Client.FailoverCount
-	result.Client.HedgeCount += other.Client.HedgeCount
-	result.Client.ProbeCount += other.Client.ProbeCount
+	result.Client.addMeasuredCounts(&other.Client, 1)
 	result.Client.WrongResponseCount += other.Client.WrongResponseCount
 	result.Client.NotFoundCount += other.Client.NotFoundCount
 	result.Client.RetryCount += other.Client.RetryCount
@@ -199,6 +215,7 @@ func groupSeries(list []Series, clearLabels func(*Series)) []Series {
 		}
 		sum := &sums[len(sums)-1]
 		sum.Bytes += series.Bytes
+		sum.HedgeCount += series.HedgeCount
 		for bucket := range sum.Waits {
 			sum.Waits[bucket].addWaits(&series.Waits[bucket])
 		}

@@ -52,6 +52,7 @@ func (pool *connectionPool) dialOwnConnection(ctx context.Context, deadline time
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	pool.counts.dialCount.Add(1)
 	return pool.dial(ctx, "tcp", pool.address)
 }
 

@@ -25,21 +25,11 @@ func (r *run) loadRoutes(ctx context.Context) (err error) {
 		return fmt.Errorf("load routes: %w", err)
 	}
 	for _, region := range r.client.regions {
-		region.router = routing.NewRouter(table, r.Target.listEntryURLs(region.name))
+		var urls []string
+		for _, e := range region.endpoints {
+			urls = append(urls, e.url)
+		}
+		region.router = routing.NewRouter(table, urls)
 	}
 	return nil
-}
-
-// selectFirstEndpoint follows the route of a read, if its region has routes.
-func (o *operation) selectFirstEndpoint() *endpoint {
-	if !o.isUpload && !o.isViral {
-		for _, index := range o.region.router.FindEndpoints(o.video.ID) {
-			routed := o.region.endpoints[index]
-			if !routed.isEjected.Load() {
-				return routed
-			}
-			o.client.startProbe(routed, ejectedProbeInterval)
-		}
-	}
-	return o.client.selectEndpoint(o.region, nil)
 }

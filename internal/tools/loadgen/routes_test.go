@@ -4,14 +4,14 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/core/routing"
 )
 
-func TestRoutedReadAvoidsEjectedPrimary(t *testing.T) {
+func TestRoutedReadAvoidsFailedPrimary(t *testing.T) {
 	var table routing.Table
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(table) }))
 	defer server.Close()
@@ -30,14 +30,15 @@ func TestRoutedReadAvoidsEjectedPrimary(t *testing.T) {
 		t.Fatal(err)
 	}
 	read := &operation{client: r.client, region: r.client.regions[0], video: &Video{}}
-	for _, expectedIndex := range []int{2, 1} {
-		for range 20 {
-			if actualIndex := slices.Index(read.region.endpoints, read.selectFirstEndpoint()); actualIndex != expectedIndex {
-				t.Fatalf("actualIndex=%d expectedIndex=%d", actualIndex, expectedIndex)
+	for _, expectedPath := range []string{"/c", "/b"} {
+		var selected *endpoint
+		for index := range 20 {
+			route := read.findRoute()
+			r.client.isPlain = index%2 == 0
+			if selected = route.endpoints[r.client.selectEndpoint(&route, latency.NoIndex, 0)]; selected.url != server.URL+expectedPath {
+				t.Fatalf("actualURL=%s expectedPath=%s isPlain=%t", selected.url, expectedPath, r.client.isPlain)
 			}
 		}
-		ejected := read.region.endpoints[expectedIndex]
-		ejected.probeEndTime = time.Hour // No probe readmits it.
-		ejected.isEjected.Store(true)
+		selected.source.RecordFailure(0)
 	}
 }

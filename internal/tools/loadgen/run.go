@@ -58,7 +58,8 @@ type run struct {
 	maxInFlightCount int64
 	inFlightCount    atomic.Int64
 	retryCount       atomic.Uint64
-	traceSampling    int // one read in this many is traced, or none if it is 0
+	pageNodeCount    atomic.Uint64 // the sum of the distinct nodes of each feedPage
+	traceSampling    int           // one read in this many is traced, or none if it is 0
 	victim           atomic.Pointer[victim]
 	senders          sync.Pool // of *sender
 	result           Result
@@ -88,6 +89,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	r.meter.sampleProcesses(ctx, "")
 	r.result.SampleLead, r.result.IsPartial = r.computeSampleLead(time.Since(sampledAt)), !options.StartAt.IsZero()
 	r.result.StartAt = cmp.Or(options.StartAt, time.Now().Add(max(0, r.result.SampleLead-r.Workload.WarmUp)))
+	if r.Workload.needsPlayURLs() && options.StartAt.IsZero() {
+		r.result.StartAt = r.result.StartAt.Add(playURLLead)
+	}
 	r.startTime = r.result.StartAt.Sub(r.client.createdAt)
 	r.Logger.Info("run", "workload", r.Workload.Pattern, "rate", r.Workload.Rate, "warm_up", r.Workload.WarmUp, "duration", r.Workload.Duration)
 
@@ -116,10 +120,11 @@ func newRun(options Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Options: options, client: c, admin: newAdminClient(options.Target), timeout: smallVideoTimeout, maxInFlightCount: maxSmallInFlightCount}
+	r := &run{Options: options, client: c, admin: newAdminClient(options.Target), timeout: getRequestTimeout(options.Library.Size), maxInFlightCount: maxSmallInFlightCount}
 	if options.Library.Size == SizeReal {
-		r.timeout, r.maxInFlightCount = realVideoTimeout, maxRealInFlightCount
+		r.maxInFlightCount = maxRealInFlightCount
 	}
+	c.isPlain = c.isPlain || options.Workload.IsPlain || options.Workload.HasRetries
 	if options.Workload.HasRetries {
 		r.maxInFlightCount = maxRetryingInFlightCount
 		c.enableImmediateDials()
@@ -132,6 +137,13 @@ func newRun(options Options) (*run, error) {
 	recentCount := options.Workload.getUploadRate() / float64(options.Shard.Count) * recentUploadAge.Seconds()
 	r.recentUploads.capacity = min(int(recentCount)+1, maxRecentCount)
 	return r, nil
+}
+
+func getRequestTimeout(size SizeClass) time.Duration {
+	if size == SizeReal {
+		return realVideoTimeout
+	}
+	return smallVideoTimeout
 }
 
 // locateClientRegions numbers the cluster's regions in the order of their names.
@@ -179,7 +191,11 @@ func (r *run) dispatchRequests(ctx context.Context, requests *schedule) error {
 		return err
 	}
 	defer func() { _ = pace.closePipe() }()
-	for request, ok := requests.drawArrival(); ok; request, ok = requests.drawArrival() {
+	drawArrival := requests.drawArrival
+	if r.Workload.needsPlayURLs() {
+		drawArrival = (&steeredSchedule{schedule: requests, run: r, openPages: make([]*feedPage, len(r.client.regions))}).drawArrival
+	}
+	for request, ok := drawArrival(); ok; request, ok = drawArrival() {
 		lag := r.client.getElapsed() - r.startTime - request.offset
 		if lag < 0 {
 			if !wait.Sleep(ctx, max(-lag, dispatchInterval)) {
@@ -191,6 +207,7 @@ func (r *run) dispatchRequests(ctx context.Context, requests *schedule) error {
 		}
 		if lag > r.timeout/2 || r.inFlightCount.Load() >= r.maxInFlightCount {
 			r.recorder.recordRequest(request, measurement{lag: lag, err: errNotSent})
+			request.play.endRead()
 			continue
 		}
 		r.inFlightCount.Add(1)

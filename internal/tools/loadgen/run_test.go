@@ -259,7 +259,7 @@ func TestSlowReadsCauseFewProbes(t *testing.T) {
 		next.ServeHTTP(w, request)
 	})
 	options := f.getOptions(loadgen.PatternCold, 600)
-	options.Workload.Duration = 3 * time.Second
+	options.Workload.Duration, options.Workload.IsPlain = 3*time.Second, true
 	// The burst is 500. The margin covers the probes of nodes that a stall of this process ejects.
 	if result := runWorkload(t, options); result.Client.ProbeCount > 800 {
 		t.Errorf("report:\n%s", loadgen.FormatReport(result))

@@ -96,7 +96,7 @@ func (run *saturationRun) uploadVideo(ctx context.Context, nodeURL string, trans
 
 func readFailure(response *http.Response, hasSentBody bool) error {
 	detail, _ := io.ReadAll(io.LimitReader(response.Body, maxSmallBodyBytes)) // the status is the cause
-	err := &statusError{response.StatusCode, string(detail)}
+	err := &statusError{status: response.StatusCode, body: string(detail)}
 	if response.StatusCode == http.StatusServiceUnavailable && !hasSentBody {
 		return fmt.Errorf("%w: %w", errRefused, err)
 	}

@@ -22,11 +22,12 @@ const (
 	KindHeld                   // hot reads of videos that had a replica on the failed node
 	KindView                   // the feed's views, with the latency to their last byte
 	KindSlice                  // the ranges of those views after the first
+	KindPlayURLs               // the requests for the play URLs of ten reads
 	kindCount
 )
 
 func (kind Kind) String() string {
-	return [kindCount]string{"hot", "warm", "cold", "upload", "viral_start", "viral", "held", "view", "slice"}[kind]
+	return [kindCount]string{"hot", "warm", "cold", "upload", "viral_start", "viral", "held", "view", "slice", "play_urls"}[kind]
 }
 
 // arrival is one scheduled request.
@@ -40,6 +41,7 @@ type arrival struct {
 	isPrefix    bool          // the read asks for the first eighth
 	prefixBytes int64         // in the feed: the length of the first range
 	isView      bool          // in the feed: the other ranges follow
+	play        *playEntry    // nil unless the read needs play URLs
 	lag         time.Duration // from offset until the first attempt started
 	retryCount  int           // the failed attempts before this one
 }

@@ -35,7 +35,7 @@ func (s *sender) sendRequest() {
 		request.lag = s.client.getElapsed() - s.getScheduledTime()
 	}
 	*o = operation{
-		client: s.client, region: s.client.regions[request.regionIndex], video: request.video,
+		client: s.client, region: s.client.regions[request.regionIndex], video: request.video, play: request.play,
 		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: !s.Workload.HasRetries,
 		isViral:  request.subset == KindViral || request.subset == KindViralStart,
 		deadline: s.client.createdAt.Add(s.getScheduledTime() + s.timeout), onDone: o.onDone, watchdog: o.watchdog,
@@ -45,6 +45,15 @@ func (s *sender) sendRequest() {
 		o.deadline = time.Now().Add(attemptTimeout)
 		if isRealSize {
 			o.bodyTimeout = s.timeout
+		}
+	}
+	if request.play != nil {
+		if <-request.play.page.ready; request.play.page.err != nil {
+			s.finishRequest(measurement{lag: request.lag, err: request.play.page.err})
+			return
+		}
+		if s.Workload.IsCapped && !request.isView {
+			request.prefixBytes = request.play.prefetchBytes
 		}
 	}
 	switch {
@@ -77,14 +86,19 @@ func (s *sender) recordOutcome(id videoid.ID, err error) {
 		s.recentUploads.addVideo(&Video{o.video.Index, id})
 	}
 	latency := time.Duration(o.responseTime.Load()) - s.getScheduledTime()
-	outcome := measurement{latency, s.request.lag, o.lengthBytes, err, o.tracedAttempt.Load().splitLatency(s.getScheduledTime(), latency)}
+	outcome := measurement{latency, s.request.lag, o.lengthBytes, err, o.tracedAttempt.Load().splitLatency(s.getScheduledTime(), latency), o.isHedged}
 	if s.request.isView {
 		outcome = s.finishView(s.request, o, outcome)
 	}
+	s.finishRequest(outcome)
+}
+
+func (s *sender) finishRequest(outcome measurement) {
 	if outcome.err != nil {
 		outcome.latency = s.client.getElapsed() - s.getScheduledTime()
 	}
 	s.recorder.recordRequest(s.request, outcome)
+	s.request.play.endRead()
 	s.inFlightCount.Add(-1)
 	s.inFlight.Done()
 }

@@ -58,6 +58,7 @@ type WindowSummary struct {
 type Distribution struct {
 	RequestCount uint64       `json:"requests"`
 	FailureCount uint64       `json:"failures"`
+	HedgeCount   uint64       `json:"hedges"`
 	Bytes        int64        `json:"bytes"`
 	P50          Milliseconds `json:"p50_ms"`
 	P99          Milliseconds `json:"p99_ms"`
@@ -72,10 +73,15 @@ func newDistribution(series Series) Distribution {
 	latency := &series.Latency
 	successes := Histogram{bucketCounts: latency.bucketCounts}
 	return Distribution{
-		latency.GetCount(), latency.failureCount, series.Bytes,
+		latency.GetCount(), latency.failureCount, series.HedgeCount, series.Bytes,
 		latency.GetQuantile(0.5), latency.GetQuantile(0.99), latency.GetQuantile(0.999), latency.GetQuantile(1),
 		successes.GetQuantile(0.99), series.FailureLatency.GetQuantile(0.99),
 	}
+}
+
+// GetHedgedPercent returns the share of the requests that were hedged.
+func (distribution Distribution) GetHedgedPercent() float64 {
+	return 100 * divideOrZero(float64(distribution.HedgeCount), float64(distribution.RequestCount))
 }
 
 // GetWorstRegionP99 returns the highest p99 of any region.
@@ -152,7 +158,7 @@ func listWarnings(result *Result, summary *Summary) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("this run does not count as the standard mix: a steady state needs a duration of %s", MinSteadyLength))
 	}
 	if result.Workload.IsRouted {
-		warnings = append(warnings, "reads were routed by video; a standard workload enters at random nodes")
+		warnings = append(warnings, "reads were routed by video; a standard workload knows no placement")
 	}
 	if summary.IsSaturated {
 		warnings = append(warnings, fmt.Sprintf("under %g%% as many requests completed in the measured interval as were scheduled in it", 100*minCompletedShare))

@@ -6,10 +6,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // buffers is the memory of one attempt, whatever the size of the video.
@@ -26,10 +28,10 @@ func newBuffers(size SizeClass) *buffers {
 }
 
 // withConnection runs one exchange on a pooled connection, and keeps the connection if it is reusable.
-func (c *client) withConnection(e *endpoint, deadline time.Time, exchange func(net.Conn, *buffers) (isReusable bool, err error)) error {
-	e.busyCount.Add(1)
-	defer e.busyCount.Add(-1)
-	connection, err := e.acquireConnection(c.dialContext, deadline)
+func (c *client) withConnection(pool *connectionPool, deadline time.Time, exchange func(net.Conn, *buffers) (isReusable bool, err error)) error {
+	pool.busyCount.Add(1)
+	defer pool.busyCount.Add(-1)
+	connection, err := pool.acquireConnection(c.dialContext, deadline)
 	if err != nil {
 		return err
 	}
@@ -37,43 +39,78 @@ func (c *client) withConnection(e *endpoint, deadline time.Time, exchange func(n
 	memory := c.bufferPool.Get().(*buffers)
 	isReusable, err := exchange(connection, memory)
 	c.bufferPool.Put(memory)
-	e.releaseConnection(connection, isReusable)
+	pool.releaseConnection(connection, isReusable)
 	return err
 }
 
-// readVideo sends one GET and compares the response with the video.
-func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers) (isReusable bool, err error) {
-	request := o.client.protocol.AppendReadPath(append(memory.transfer[:0], "GET "...), o.video)
-	request = append(append(request, " HTTP/1.1\r\nHost: "...), e.host...)
-	expectedStatus := http.StatusOK
+// appendReadRequest appends a GET of the operation's range.
+func (o *operation) appendReadRequest(request []byte, a *attempt) []byte {
+	request = append(request, "GET "...)
+	switch {
+	case a.redirectTarget != "":
+		request = append(request, a.redirectTarget...)
+	case o.play != nil && o.play.route.endpoints != nil:
+		request = append(request, o.play.targets[slices.Index(o.play.route.endpoints, a.endpoint)]...)
+	default:
+		request = o.client.protocol.AppendReadPath(request, o.video)
+	}
+	request = append(append(request, " HTTP/1.1\r\nHost: "...), a.endpoint.host...)
 	if o.isRange {
 		request = strconv.AppendInt(append(request, "\r\nRange: bytes="...), o.startOffset, 10)
 		request = strconv.AppendInt(append(request, '-'), o.startOffset+o.lengthBytes-1, 10)
+	}
+	if o.isTraced {
+		request = append(request, "\r\nX-Request-Id: bench"...)
+	}
+	if a.interimDelay > 0 && !o.region.isProxy {
+		request = httputil.AppendInterimValue(append(request, "\r\n"+httputil.InterimField+": "...), a.interimDelay)
+	}
+	if a.isHedge && !o.client.isPlain {
+		request = append(request, "\r\n"+httputil.HedgedReadField+": 1"...)
+	}
+	return append(request, "\r\n\r\n"...)
+}
+
+// readFinalHeader is readResponseHeader for the response that follows any interim ones.
+func (o *operation) readFinalHeader(a *attempt, connection net.Conn, buffer []byte) (header responseHeader, received []byte, headerBytes int, err error) {
+	for filledBytes := 0; ; filledBytes = copy(buffer, received[headerBytes:]) {
+		if received, headerBytes, err = readResponseHeader(connection, buffer, filledBytes); err == nil {
+			header, err = parseResponseHeader(received[:headerBytes])
+		}
+		if err != nil || header.status != http.StatusProcessing {
+			return header, received, headerBytes, err
+		}
+		o.recordInterim(a)
+	}
+}
+
+// readVideo sends one GET and compares the response with the video.
+func (o *operation) readVideo(a *attempt, connection net.Conn, memory *buffers) (isReusable bool, err error) {
+	expectedStatus := http.StatusOK
+	if o.isRange {
 		expectedStatus = http.StatusPartialContent
 	}
 	var sentAt time.Duration
 	if o.isTraced {
-		request = append(request, "\r\nX-Request-Id: bench"...)
 		sentAt = o.client.getElapsed()
 	}
-	if _, err := connection.Write(append(request, "\r\n\r\n"...)); err != nil {
+	if _, err := connection.Write(o.appendReadRequest(memory.transfer[:0], a)); err != nil {
 		return false, err
 	}
-	received, headerBytes, err := readResponseHeader(connection, memory.transfer)
+	header, received, headerBytes, err := o.readFinalHeader(a, connection, memory.transfer)
 	if err != nil {
 		return false, err
 	}
-	header, err := parseResponseHeader(received[:headerBytes])
-	if err != nil {
+	isSuccess := header.status == http.StatusOK || header.status == http.StatusPartialContent
+	if err := o.recordHeader(a, isSuccess); err != nil {
 		return false, err
 	}
-	if header.status != http.StatusOK && header.status != http.StatusPartialContent {
-		o.client.recordResponse(e)
+	if !isSuccess {
 		if body := received[headerBytes:]; int64(len(body)) == header.contentLength { // An overload has as many refusals as reads.
-			return !header.isClosing, &statusError{header.status, string(body)}
+			return !header.isClosing, &statusError{header.status, string(body), string(header.location)}
 		}
 		response, _ := readSmallResponse(io.MultiReader(bytes.NewReader(received), connection)) // the status is the cause
-		return response.isReusable, &statusError{header.status, string(response.body)}
+		return response.isReusable, &statusError{header.status, string(response.body), string(header.location)}
 	}
 	if header.status != expectedStatus || header.contentLength != o.lengthBytes {
 		return false, fmt.Errorf("%w: videoIndex=%#x status=%d expectedStatus=%d contentLength=%d expectedContentLength=%d",
@@ -85,7 +122,7 @@ func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers)
 	if o.bodyTimeout > 0 {
 		_ = connection.SetDeadline(time.Now().Add(o.bodyTimeout)) // fails only on a closed connection, as the next read will
 	}
-	err = o.verifyBody(e, connection, received[headerBytes:], memory)
+	err = o.verifyBody(a.endpoint, connection, received[headerBytes:], memory)
 	return err == nil && !header.isClosing, err
 }
 
@@ -136,5 +173,5 @@ func (o *operation) uploadVideo(e *endpoint, connection net.Conn, memory *buffer
 			return id, isReusable, nil
 		}
 	}
-	return videoid.ID{}, isReusable, &statusError{response.status, string(response.body)}
+	return videoid.ID{}, isReusable, &statusError{status: response.status, body: string(response.body)}
 }

@@ -92,6 +92,12 @@ type Workload struct {
 
 	HasRetries     bool          `json:"retries,omitempty"` // selects the client of retry.go
 	OverloadLength time.Duration `json:"overload_ns,omitempty"`
+
+	IsPlain   bool `json:"plain_client,omitempty"` // selects the client of plain.go, as HasRetries does
+	IsSteered bool `json:"steered,omitempty"`      // reads take their nodes from play URLs
+	IsCapped  bool `json:"capped,omitempty"`       // a prefetch of the feed is the prefetch_bytes of its play URLs
+	// HasViewerConnections opens new connections for each ten steered reads, as a new viewer does.
+	HasViewerConnections bool `json:"viewer_connections,omitempty"`
 }
 
 // Viral describes cold videos that become popular Delay after the start of the measured interval, or
@@ -127,6 +133,10 @@ func (workload Workload) Validate(shape LibraryShape) error {
 		return fmt.Errorf("duration=%s must be at least %s to include the recovery", workload.Duration, workload.GetOverloadEnd()+2*WindowLength)
 	case viral.Delay < 0 || workload.GetViralDelay() >= workload.Duration:
 		return fmt.Errorf("viralDelay=%s must not be negative, and must end within duration=%s", viral.Delay, workload.Duration)
+	case workload.IsCapped && workload.Pattern != PatternFeed:
+		return fmt.Errorf("only the feed has prefetches to cap: workload=%s", workload.Pattern)
+	case workload.HasViewerConnections && !workload.IsSteered:
+		return errors.New("only a steered run has viewers with their own connections")
 	case needsHot && shape.HotCount == 0:
 		return errors.New("the workload needs hot videos, and the library has none")
 	case needsCold && shape.ColdCount == 0:
@@ -138,6 +148,8 @@ func (workload Workload) Validate(shape LibraryShape) error {
 	}
 	return nil
 }
+
+func (workload Workload) needsPlayURLs() bool { return workload.IsSteered || workload.IsCapped }
 
 func isValidRate(rate float64) bool { return rate > 0 && rate <= maxRate }
 

@@ -46,16 +46,17 @@ func (connection *connection) serveGeneralRequest() {
 		if len(request.TransferEncoding) > 0 {
 			body.source = newChunkedBody(connection.reader, request.Trailer)
 		}
-		ctx := connection.server.ctx
+		ctx, kind := connection.server.ctx, handlerUnwatched
 		if !body.isComplete || request.Method == http.MethodGet || request.Method == http.MethodHead {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithCancel(connection.readCtx)
 			defer cancel()
-			connection.handler.setKind(handlerGeneral)
-			defer connection.handler.setKind(handlerUnwatched)
-			if body.isComplete {
-				connection.scheduleInterimOffLoop(getInterimDelay(request))
-			}
+			kind = handlerGeneral
+		}
+		connection.handler.setKind(kind)
+		defer connection.handler.setKind(handlerUnwatched)
+		if body.isComplete {
+			connection.scheduleInterimOffLoop(getInterimDelay(request))
 		}
 		request = request.WithContext(ctx)
 		request.Body, request.RemoteAddr = body, connection.accepted.RemoteAddr().String()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -29,13 +30,16 @@ type Options struct {
 	Cluster ClusterControl
 	// FaultName is "kill", "pause" or empty.
 	FaultName string
+	// SlowShare of each region's nodes is starved at any time, from the warm-up on. SlowSeed selects them.
+	SlowShare float64
+	SlowSeed  uint64
 	// Cores, if not empty, receive all nodes and controllers. The generator and the network simulator
 	// move to their other cores, if they have any.
 	Cores []int
 }
 
-// Run is loadgen.Run with pinning, a fault, and the controllers' CPU time. It undoes the pinning and the
-// fault before it returns, even after ctx ends.
+// Run is loadgen.Run with pinning, faults, and the controllers' CPU time. It undoes the pinning and the
+// faults before it returns, even after ctx ends.
 func Run(ctx context.Context, options loadgen.Options, local Options) (result *loadgen.Result, err error) {
 	state, err := local.Cluster.GetState()
 	if err != nil {
@@ -47,6 +51,7 @@ func Run(ctx context.Context, options loadgen.Options, local Options) (result *l
 			options.Target.ProcessIDs[controller.Name] = controller.PID
 		}
 	}
+	slowNodes := newStarver(state, local.SlowShare, local.SlowSeed)
 	var failedNames []string
 	if local.FaultName != "" {
 		inject, undo := local.Cluster.Kill, local.Cluster.Restart
@@ -55,6 +60,7 @@ func Run(ctx context.Context, options loadgen.Options, local Options) (result *l
 		}
 		options.Fault = &loadgen.Fault{Name: local.FaultName, Inject: func(ctx context.Context, nodeName string) error {
 			failedNames = append(failedNames, nodeName)
+			slowNodes.excludeNode(nodeName)
 			return inject(ctx, nodeName)
 		}}
 		// This runs after the pinning is undone, because a restarted node inherits this process's cores.
@@ -77,7 +83,15 @@ func Run(ctx context.Context, options loadgen.Options, local Options) (result *l
 			return nil, fmt.Errorf("pin the cluster: %w", err)
 		}
 	}
-	return loadgen.Run(ctx, options)
+	var starving sync.WaitGroup
+	defer starving.Wait()
+	starvingContext, stopStarving := context.WithCancel(ctx)
+	defer stopStarving()
+	starving.Go(func() { slowNodes.starveNodes(starvingContext, state) })
+	if result, err = loadgen.Run(ctx, options); err == nil {
+		result.SlowShare = local.SlowShare
+	}
+	return result, err
 }
 
 // pinCluster records the previous cores of each process in originalCores.

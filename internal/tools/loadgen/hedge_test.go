@@ -1,0 +1,75 @@
+package loadgen_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
+)
+
+func TestOnlyTheStandardClientAsksForInterimResponsesAndMarksHedges(t *testing.T) {
+	for name, isPlain := range map[string]bool{"standard": false, "plain": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newSmallFixture(t)
+			var interimCount, markedCount atomic.Int64
+			f.interceptReads(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+				if httputil.ParseInterimDelay([]byte(request.Header.Get(httputil.InterimField))) > 0 {
+					interimCount.Add(1)
+					w.WriteHeader(http.StatusProcessing)
+				}
+				if request.Header.Get(httputil.HedgedReadField) != "" {
+					markedCount.Add(1)
+				}
+				next.ServeHTTP(w, request)
+			})
+			f.Nodes[0].Pause()
+			options := f.getOptions(loadgen.PatternCold, 100)
+			options.Workload.IsPlain = isPlain
+			result := runWorkload(t, options)
+			if len(result.Failures) > 0 || result.Summary.Kinds["cold"].HedgeCount == 0 ||
+				(interimCount.Load() == 0) != isPlain || (markedCount.Load() == 0) != isPlain {
+				t.Errorf("interimCount=%d markedCount=%d report:\n%s", interimCount.Load(), markedCount.Load(), loadgen.FormatReport(result))
+			}
+		})
+	}
+}
+
+// The node answers every request, so only its latency shows that it is slow.
+func TestSlowNodeGetsFewReads(t *testing.T) {
+	f := newSmallFixture(t)
+	var slowReadCount atomic.Int64
+	f.Nodes[0].Intercept(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path != "/metrics" && request.URL.Path != "/healthz" {
+			slowReadCount.Add(1)
+			time.Sleep(time.Second)
+		}
+		next.ServeHTTP(w, request)
+	})
+	options := f.getOptions(loadgen.PatternHot, 200)
+	options.Workload.Duration = 3 * time.Second
+	if result := runWorkload(t, options); len(result.Failures) > 0 || uint64(slowReadCount.Load()) > result.Summary.ReadCount/5 {
+		t.Errorf("slowReadCount=%d, expected clearly less than a third; report:\n%s", slowReadCount.Load(), loadgen.FormatReport(result))
+	}
+}
+
+func TestReadFollowsOneRedirect(t *testing.T) {
+	for name, isEndless := range map[string]bool{"once": false, "endless": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newSmallFixture(t)
+			f.interceptReads(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+				if isEndless || request.URL.RawQuery != httputil.DirectQuery {
+					http.Redirect(w, request, f.Nodes[1].URL+request.URL.Path+"?"+httputil.DirectQuery, http.StatusTemporaryRedirect)
+				} else {
+					next.ServeHTTP(w, request)
+				}
+			})
+			result := runWorkload(t, f.getOptions(loadgen.PatternHot, 100))
+			if (result.Failures["status 307"].Count > 0) != isEndless || (result.Summary.ReadCount == 0) != isEndless || result.Client.RedirectCount == 0 {
+				t.Errorf("report:\n%s", loadgen.FormatReport(result))
+			}
+		})
+	}
+}
