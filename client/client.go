@@ -6,9 +6,9 @@
 //   - An upload succeeds only if the returned ID matches the bytes that were sent.
 //
 // Any node answers for any video. The client reads from an endpoint that stores
-// the video, and spreads other requests over all. It fails over to another
-// endpoint when one fails or stalls, resumes a download at the first missing
-// chunk, and hedges a slow read once.
+// the video, and spreads other requests over all. It avoids slow machines, fails
+// over to another endpoint when one fails or stalls, resumes a download at the
+// first missing chunk, and hedges a slow read once.
 //
 // An ID is also the credential for reading its video, so errors contain only a
 // prefix of it.
@@ -31,9 +31,6 @@ import (
 
 const (
 	defaultMaxAttempts = 8
-	// defaultHedgeDelay is the latency target of a cold read. A shorter delay
-	// would duplicate cold reads that are making normal progress.
-	defaultHedgeDelay = 200 * time.Millisecond
 	// defaultStallTimeout is twice the time within which a node answers the start of a view.
 	defaultStallTimeout = 10 * time.Second
 	// fullLinkTimeout bounds the silence of a transfer that waits for a full link between regions.
@@ -63,8 +60,8 @@ type Options struct {
 	// MaxAttempts limits consecutive failed attempts of an operation. Default 8.
 	MaxAttempts int
 	// HedgeDelay is how long a read waits for response headers before it also
-	// asks a second endpoint. By default that is 200 ms, or about 20 ms if the
-	// endpoint does not answer a health check either.
+	// asks a second endpoint. By default that is 200 ms, or 10 ms plus three typical
+	// latencies if the endpoint does not show that it is working on the read.
 	HedgeDelay time.Duration
 	// StallTimeout starts another attempt if one transfers no byte for this long.
 	// Time spent waiting for the caller does not count, nor does the time in which
@@ -86,7 +83,8 @@ type Client struct {
 	token          atomic.Pointer[string]
 	endpoints      *endpointSet
 	routes         videoRoutes
-	roundTrip      *roundTripEstimate // nil if Options.HedgeDelay was set
+	knownEndpoints knownEndpoints
+	createdAt      time.Time
 	retries        retryBudget
 	adminEndpoints *endpointSet          // nil unless configured
 	ownedTransport *replaceableTransport // nil if Options.Transport was set
@@ -104,15 +102,10 @@ func New(options Options) (*Client, error) {
 	if options.RootCAs != nil && options.Transport != nil {
 		return nil, errors.New("create client: RootCAs has no effect on a supplied Transport: set only one of them")
 	}
-	var roundTrip *roundTripEstimate
-	if options.HedgeDelay == 0 {
-		roundTrip = new(roundTripEstimate)
-	}
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, defaultMaxAttempts)
-	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 
-	c := &Client{options: options, roundTrip: roundTrip, chunkBuffers: sync.Pool{New: func() any { return new(chunkBuffer) }}}
+	c := &Client{options: options, createdAt: time.Now(), chunkBuffers: sync.Pool{New: func() any { return new(chunkBuffer) }}}
 	if err := cmp.Or(c.SetToken(options.Token), c.configureEndpoints()); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
@@ -123,6 +116,9 @@ func New(options Options) (*Client, error) {
 	}
 	return c, nil
 }
+
+// getElapsed is the clock of package latency.
+func (c *Client) getElapsed() time.Duration { return time.Since(c.createdAt) }
 
 // SetToken replaces Options.Token for later requests. After an error, the previous token stays in use.
 func (c *Client) SetToken(token string) error {

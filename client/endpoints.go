@@ -3,99 +3,110 @@ package client
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
-// avoidancePeriod is how long other endpoints are preferred to one that failed.
-const avoidancePeriod = 5 * time.Second
+// maxKnownEndpoints bounds the endpoints that a client remembers from play URLs and redirects.
+const maxKnownEndpoints = 8192
 
 type endpoint struct {
-	baseURL  string
-	failedAt atomic.Pointer[time.Time] // nil if it never failed
-	// stalledAt is the time of the last attempt that timed out or found the endpoint silent, or nil.
-	stalledAt atomic.Pointer[time.Time]
-	health    endpointHealth
+	baseURL   string
 	client    *Client
-
-	openAttemptCount atomic.Int64
-	setAttemptCount  *atomic.Int64 // the sum of openAttemptCount in this endpoint's set
+	model     *latency.Model
+	source    *latency.Source
+	healthyAt atomic.Pointer[time.Time] // nil unless it passed a check of FindEndpoint
+	isProbing atomic.Bool
 }
 
-func (e *endpoint) addOpenAttempts(count int64) {
-	e.openAttemptCount.Add(count)
-	e.setAttemptCount.Add(count)
+func (c *Client) newEndpoint(baseURL string, model *latency.Model, machine *latency.Machine) *endpoint {
+	e := &endpoint{baseURL: baseURL, client: c, model: model}
+	e.source = model.NewSource(machine, func() {
+		e.startHealthProbe(max(minProbeTimeout, latency.GetLateLimit(model.GetTypicalLatency())))
+	})
+	return e
 }
 
-func (e *endpoint) recordFailure() { e.failedAt.Store(new(time.Now())) }
+func (e *endpoint) recordFailure() { e.source.RecordFailure(e.client.getElapsed()) }
 
 // recordError takes the retryable error of an attempt. Retry-After comes from a working node and may concern one
 // video only, so other operations avoid that node only once another has served the request.
+//
+// After a stall the endpoint is silent until it answers a probe. An operation that tried it instead would wait for another StallTimeout.
 func (e *endpoint) recordError(err error) {
 	if getRetryAfter(err) == 0 {
 		e.recordFailure()
 	}
 	if errors.Is(err, errStalled) {
-		e.stalledAt.Store(new(time.Now()))
+		e.source.RecordRequest(e.client.getElapsed())
 	}
 }
 
-// hasFailedRecently remains true after a stall until the endpoint responds, for which it starts a probe.
-// An operation that tried it instead would wait for another StallTimeout.
-func (e *endpoint) hasFailedRecently() bool {
-	if failedAt := e.failedAt.Load(); failedAt != nil && time.Since(*failedAt) < avoidancePeriod {
-		return true
-	}
-	stalledAt := e.stalledAt.Load()
-	isHung := stalledAt != nil && !e.health.hasRespondedSince(*stalledAt)
-	if isHung {
-		e.client.startHealthProbe(e, e.client.options.StallTimeout)
-	}
-	return isHung
-}
-
-// endpointSet is a ring of endpoints. Its order is random, so that the nodes of
-// a failed machine or region are not tried in sequence.
+// endpointSet is the endpoints that can take a request. It is immutable.
 type endpointSet struct {
 	endpoints      []*endpoint
-	operationCount *atomic.Uint32 // selects the first endpoint of each operation
-	preferred      []int          // indexes of the endpoints to try before the ring
+	latency.Choice // of endpoints, at the same indexes
+	// videoTargets has the path and the query of the play URLs of the first endpoints.
+	videoTargets []string
 }
 
+// newEndpointSet shuffles the endpoints, so that the nodes of a failed machine or region are not tried in sequence.
 func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
-	set := &endpointSet{operationCount: new(atomic.Uint32)}
-	setAttemptCount := new(atomic.Int64)
+	var baseURLs []string
 	for _, address := range addresses {
 		baseURL, err := endpointurl.Parse(textinput.TrimText(address), c.options.RootCAs != nil)
 		if err != nil {
 			return nil, err
 		}
-		set.endpoints = append(set.endpoints, &endpoint{baseURL: baseURL, client: c, setAttemptCount: setAttemptCount})
+		baseURLs = append(baseURLs, baseURL)
 	}
-	rand.Shuffle(len(set.endpoints), func(a, b int) { set.endpoints[a], set.endpoints[b] = set.endpoints[b], set.endpoints[a] })
+	rand.Shuffle(len(baseURLs), func(a, b int) { baseURLs[a], baseURLs[b] = baseURLs[b], baseURLs[a] })
+	set, model := new(endpointSet), new(latency.Model)
+	for index, machine := range latency.AssignMachines(baseURLs) {
+		e := c.newEndpoint(baseURLs[index], model, machine)
+		set.endpoints, set.Sources = append(set.endpoints, e), append(set.Sources, e.source)
+	}
 	return set, nil
 }
 
-func (s *endpointSet) withPreferred(preferred []int) *endpointSet {
-	return &endpointSet{endpoints: s.endpoints, operationCount: s.operationCount, preferred: preferred}
+func (s endpointSet) withPreferred(preferred []int) *endpointSet {
+	s.Preferred = preferred
+	return &s
 }
 
-// isAboveLoadBound reports whether an endpoint's open attempts exceed the mean by a quarter and by maxExcessAttempts.
-func (s *endpointSet) isAboveLoadBound(index int) bool {
-	e := s.endpoints[index]
-	return e.openAttemptCount.Load() >= e.setAttemptCount.Load()*5/4/int64(len(s.endpoints))+maxExcessAttempts
+// withEndpoint returns a set that contains e, and the index of e in it.
+func (s endpointSet) withEndpoint(e *endpoint) (*endpointSet, int) {
+	if !slices.Contains(s.endpoints, e) {
+		s.endpoints, s.Sources = append(slices.Clip(s.endpoints), e), append(slices.Clip(s.Sources), e.source)
+	}
+	return &s, slices.Index(s.endpoints, e)
 }
 
-// findNext returns the index of the first endpoint after index that has not
-// failed recently. If all have, it returns the next index.
-func (s *endpointSet) findNext(index int) int {
-	for distance := range s.endpoints {
-		if next := (index + 1 + distance) % len(s.endpoints); !s.endpoints[next].hasFailedRecently() {
-			return next
+// knownEndpoints has the configured endpoints, and those that play URLs and redirects have named.
+type knownEndpoints struct {
+	mutex         sync.Mutex
+	endpointByURL map[string]*endpoint
+}
+
+// getEndpoint needs a configured endpoint, whose model the result shares.
+func (c *Client) getEndpoint(baseURL string) *endpoint {
+	known := &c.knownEndpoints
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	if known.endpointByURL == nil || len(known.endpointByURL) >= len(c.endpoints.endpoints)+maxKnownEndpoints {
+		known.endpointByURL = map[string]*endpoint{}
+		for _, e := range c.endpoints.endpoints {
+			known.endpointByURL[e.baseURL] = e
 		}
 	}
-	return (index + 1) % len(s.endpoints)
+	if known.endpointByURL[baseURL] == nil {
+		known.endpointByURL[baseURL] = c.newEndpoint(baseURL, c.endpoints.endpoints[0].model, nil)
+	}
+	return known.endpointByURL[baseURL]
 }

@@ -55,6 +55,8 @@ type StatusError struct {
 	Detail string
 	// RetryAfter is zero if the response had no such header.
 	RetryAfter time.Duration
+
+	location string // It contains the video ID.
 }
 
 // Error names the endpoint, the status and the cause.
@@ -96,6 +98,7 @@ func readStatusError(endpoint, method string, response *http.Response, body io.R
 		StatusCode: response.StatusCode,
 		Detail:     details.Detail,
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"), time.Now()),
+		location:   response.Header.Get("Location"),
 	}
 	// A node, net/http and nginx all name the protocol when their TLS port gets a plain request.
 	// The response to a HEAD has no body for that, but the request has nothing else that could be malformed.

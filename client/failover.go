@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -17,10 +21,11 @@ const (
 
 // failover is the retry state of one operation. It is not safe for concurrent use.
 type failover struct {
-	client    *Client
-	set       *endpointSet
-	index     int   // of the current endpoint
-	preferred []int // the part of set.preferred that is yet to be tried
+	client *Client
+	set    endpointSet // Its Preferred has only the endpoints that have not failed in this operation.
+	index  int         // of the current endpoint
+	// redirectTarget is the path and the query of the redirect that a read has followed, or empty. No node redirects it again.
+	redirectTarget string
 
 	// The counts restart when the operation makes progress.
 	failureCount     int
@@ -38,21 +43,42 @@ func (c *Client) newFailover(set *endpointSet) (*failover, error) {
 		return nil, errNoEndpoint
 	}
 	c.retries.countOperation()
-	start := int(set.operationCount.Add(1) % uint32(len(set.endpoints)))
-	f := &failover{client: c, set: set, index: start, preferred: set.preferred}
-	f.index = f.selectNext()
-	return f, nil
+	return &failover{client: c, set: *set, index: set.Select(latency.NoIndex, c.getElapsed())}, nil
 }
 
-// selectNext returns the index of the endpoint to try after the current one.
-func (f *failover) selectNext() int {
-	for len(f.preferred) > 0 {
-		index := f.preferred[0]
-		if f.preferred = f.preferred[1:]; !f.set.endpoints[index].hasFailedRecently() {
-			return index
-		}
+// selectNext moves on from the current endpoint.
+func (f *failover) selectNext() {
+	f.set.Preferred = slices.DeleteFunc(slices.Clone(f.set.Preferred), func(index int) bool { return index == f.index })
+	f.index = f.set.Select(f.index, f.client.getElapsed())
+}
+
+// addressRequest returns r as the endpoint at index must get it.
+func (f *failover) addressRequest(r request, index int) request {
+	if r.isVideoRead && f.redirectTarget != "" {
+		r.path = f.redirectTarget
+	} else if r.isVideoRead && index < len(f.set.videoTargets) {
+		r.path = f.set.videoTargets[index]
 	}
-	return f.set.findNext(f.index)
+	return r
+}
+
+// followRedirect reports whether failure is a read's first redirect, whose location is then the current endpoint.
+// It never leaves TLS. If the location fails, the other endpoints get its target.
+func (f *failover) followRedirect(failure error) bool {
+	statusError, isStatus := errors.AsType[*StatusError](failure)
+	if !isStatus || statusError.StatusCode != http.StatusTemporaryRedirect || f.redirectTarget != "" {
+		return false
+	}
+	baseURL, target, isValid := splitVideoURL(statusError.location)
+	if !isValid {
+		return false
+	}
+	if f.redirectTarget = target; strings.HasPrefix(baseURL, "https:") || strings.HasPrefix(statusError.Endpoint, "http:") {
+		set, index := f.set.withEndpoint(f.client.getEndpoint(baseURL))
+		f.set = *set
+		f.index = set.withPreferred([]int{index, f.index}).Select(latency.NoIndex, f.client.getElapsed())
+	}
+	return true
 }
 
 // executeRequest sends a request without a body until readResponse, which may be
@@ -73,7 +99,7 @@ func (c *Client) executeRequest(ctx context.Context, set *endpointSet, r request
 		// Each attempt starts the handler's work again, so the next one gets twice the time.
 		needsMoreTime := r.handlerTime > 0
 		if r.waitsForWorkingEndpoint {
-			needsMoreTime = f.getEndpoint().health.hasRespondedSince(time.Now().Add(-c.options.StallTimeout / 2))
+			needsMoreTime = f.getEndpoint().source.HasRespondedWithin(c.options.StallTimeout/2, c.getElapsed())
 		}
 		if needsMoreTime && errors.Is(err, errStalled) {
 			r.handlerTime += min(r.handlerTime+c.options.StallTimeout, max(fullLinkTimeout-r.handlerTime, 0))
@@ -124,7 +150,7 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		}
 	}
 	failedIndex := f.index
-	f.index = f.selectNext()
+	f.selectNext()
 	wait.Sleep(ctx, max(budgetDelay, f.computeDelay(retryAfter, f.index == failedIndex)))
 	return ctx.Err()
 }
@@ -135,7 +161,7 @@ func (f *failover) skipWrongScheme(failure error) error {
 	if f.wrongSchemeCount++; f.wrongSchemeCount >= len(f.set.endpoints) {
 		return failure
 	}
-	f.index = f.set.findNext(f.index)
+	f.selectNext()
 	return nil
 }
 
@@ -162,7 +188,7 @@ func (f *failover) openResponse(ctx context.Context, r request) (opened *attempt
 	if r.isHedged && !f.hasHedged && len(f.set.endpoints) > 1 {
 		opened, err = f.openHedgedResponse(ctx, r)
 	} else {
-		opened, err = f.client.newAttempt(ctx, f.getEndpoint()).openResponse(r)
+		opened, err = f.client.newAttempt(ctx, f.getEndpoint()).openResponse(f.addressRequest(r, f.index))
 	}
 	if err == nil {
 		f.recordSuccess()
@@ -184,57 +210,4 @@ func (a *attempt) openResponse(r request) (*attempt, error) {
 		return nil, err
 	}
 	return a, nil
-}
-
-type attemptResult struct {
-	attempt *attempt // nil if err is set
-	err     error
-	index   int
-}
-
-// openHedgedResponse sends r to a second endpoint if the first has not answered
-// within HedgeDelay, and returns the first result that needs no retry.
-func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt, error) {
-	results := make(chan attemptResult, 2)
-	startAttempt := func(index int) *attempt {
-		started := f.client.newAttempt(ctx, f.set.endpoints[index])
-		go func() {
-			opened, err := started.openResponse(r)
-			results <- attemptResult{opened, err, index}
-		}()
-		return started
-	}
-	first := startAttempt(f.index)
-	if result, hasEnded := f.client.waitUntilHedge(first.endpoint, results); hasEnded {
-		return result.attempt, result.err
-	}
-	hedgeIndex := f.selectNext()
-	if hedgeIndex == f.index {
-		result := <-results
-		return result.attempt, result.err
-	}
-	f.hasHedged = true
-	hedge := startAttempt(hedgeIndex)
-
-	result := <-results
-	if result.err != nil && isRetryable(result.err) {
-		result = <-results
-	} else if result.index == hedgeIndex {
-		discardAttempt(first, results)
-	} else {
-		discardAttempt(hedge, results)
-	}
-	if result.index == hedgeIndex && result.err == nil {
-		first.endpoint.recordFailure()
-	}
-	f.index = result.index
-	return result.attempt, result.err
-}
-
-// discardAttempt cancels the attempt whose result is still outstanding.
-func discardAttempt(loser *attempt, results <-chan attemptResult) {
-	loser.cancel(nil)
-	if result := <-results; result.err == nil {
-		result.attempt.Close()
-	}
 }

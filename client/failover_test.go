@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -26,7 +27,7 @@ type requestLog struct {
 func newSimulatedClient(t *testing.T, endpointCount int, handle func(index int, writer http.ResponseWriter, request *http.Request)) (*Client, *requestLog) {
 	log, start := &requestLog{}, time.Now()
 	transport := handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == routing.Path || request.URL.Path == httputil.UploadHealthPath {
+		if request.URL.Path == routing.Path || request.URL.Path == healthPath || request.URL.Path == httputil.UploadHealthPath {
 			writer.WriteHeader(http.StatusNotFound)
 			return
 		}
@@ -37,7 +38,7 @@ func newSimulatedClient(t *testing.T, endpointCount int, handle func(index int, 
 		handle(index, writer, request)
 	})
 	endpoints := []string{"a.invalid", "b.invalid", "c.invalid"}[:endpointCount]
-	return newTestClient(t, endpoints, Options{Transport: transport, HedgeDelay: defaultHedgeDelay}), log
+	return newTestClient(t, endpoints, Options{Transport: transport, HedgeDelay: latency.SlowResponseDelay}), log
 }
 
 func TestRetryAfterIsHonored(t *testing.T) {
@@ -77,7 +78,7 @@ func TestHedgeBypassesAPausedEndpoint(t *testing.T) {
 			}
 		}
 		for index := 1; index < len(log.hosts); index++ {
-			if log.hosts[index] == log.hosts[0] || log.times[index] != defaultHedgeDelay {
+			if log.hosts[index] == log.hosts[0] || log.times[index] != latency.SlowResponseDelay {
 				t.Fatalf("hosts=%q times=%v: expected one hedge, then no request to the paused endpoint", log.hosts, log.times)
 			}
 		}

@@ -20,11 +20,11 @@ func (c *Client) FindEndpoint(ctx context.Context, id string) (baseURL string, e
 	}
 	route := c.findRoute(ctx, parsedID, true)
 	if f, err := c.newFailover(route); err == nil {
-		healthyAt := f.getEndpoint().health.healthyAt.Load()
+		healthyAt := f.getEndpoint().healthyAt.Load()
 		if healthyAt != nil && time.Since(*healthyAt) < healthCheckLifetime {
 			return f.getEndpoint().baseURL, nil
 		}
-		route = route.withPreferred(append([]int{f.index}, f.preferred...))
+		route = route.withPreferred(append([]int{f.index}, route.Preferred...))
 	}
 	baseURL, err = c.findHealthyEndpoint(ctx, route)
 	if err != nil {
@@ -43,7 +43,7 @@ func (c *Client) findHealthyEndpoint(ctx context.Context, route *endpointSet) (b
 	check := request{method: http.MethodGet, path: healthPath, isHedged: true}
 	err = c.executeRequest(ctx, route, check, func(a *attempt) error {
 		baseURL = a.endpoint.baseURL
-		a.endpoint.health.healthyAt.Store(new(time.Now()))
+		a.endpoint.healthyAt.Store(new(time.Now()))
 		_, _ = io.Copy(io.Discard, io.LimitReader(a, maxProblemBytes)) // This only keeps the connection reusable.
 		return nil
 	})

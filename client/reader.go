@@ -60,16 +60,17 @@ func (c *Client) Open(ctx context.Context, id string) (*Reader, error) {
 // Verification needs whole chunks, so the transfer is rounded outward to
 // multiples of 256 KiB.
 func (c *Client) OpenRange(ctx context.Context, id string, offset, length int64) (*Reader, error) {
-	return c.openReader(ctx, id, offset, length, false)
+	return c.openReader(ctx, id, nil, offset, length, false)
 }
 
 // ContinueRange is OpenRange for a caller that has already passed earlier bytes of the same view on, from another
 // video or from a cache. An overloaded node, which refuses new views, delays this range instead.
 func (c *Client) ContinueRange(ctx context.Context, id string, offset, length int64) (*Reader, error) {
-	return c.openReader(ctx, id, offset, length, true)
+	return c.openReader(ctx, id, nil, offset, length, true)
 }
 
-func (c *Client) openReader(ctx context.Context, id string, offset, length int64, continuesView bool) (*Reader, error) {
+// openReader finds the route if that is nil.
+func (c *Client) openReader(ctx context.Context, id string, route *endpointSet, offset, length int64, continuesView bool) (*Reader, error) {
 	parsedID, err := parseID(id)
 	if err != nil {
 		return nil, err
@@ -81,7 +82,9 @@ func (c *Client) openReader(ctx context.Context, id string, offset, length int64
 	if length > 0 {
 		r.end = offset + min(length, r.end-offset)
 	}
-	route := c.findRoute(ctx, parsedID, offset == 0)
+	if route == nil {
+		route = c.findRoute(ctx, parsedID, offset == 0)
+	}
 	if r.failover, err = c.newFailover(route); err != nil {
 		return nil, r.wrapError(err)
 	}
@@ -189,6 +192,9 @@ func (r *Reader) fillBuffer() error {
 // prepareRetry returns an error if the read must end. A read that has used all its attempts
 // goes on if one of its stalled transfers was only waiting for a full link.
 func (r *Reader) prepareRetry(failure error) error {
+	if r.failover.followRedirect(failure) {
+		return nil
+	}
 	r.hasStalled = r.hasStalled || errors.Is(failure, errStalled)
 	err := r.failover.prepareRetry(r.ctx, failure)
 	if err != nil && isRetryable(failure) && r.transfers.waitForStalled(r.ctx, r.client) {

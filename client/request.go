@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // maxDocumentBytes bounds a JSON response.
@@ -25,6 +28,10 @@ type request struct {
 	header       http.Header
 	// isHedged allows a second, concurrent attempt.
 	isHedged bool
+	// isHedge marks that second attempt. isTimed makes an attempt a sample of its endpoint's latency.
+	isHedge, isTimed bool
+	// isVideoRead lets a play URL or a redirect replace path.
+	isVideoRead bool
 	// handlerTime extends the stall timeout until the response header.
 	handlerTime time.Duration
 	// waitsForWorkingEndpoint extends handlerTime only after a stall during which the endpoint answered health checks.
@@ -56,6 +63,8 @@ type attempt struct {
 	progressedAt     atomic.Pointer[time.Time] // of the last byte, or the last confirmation of an upload
 	uploadConnection atomic.Pointer[net.Conn]  // nil unless the request has a body, and the connection to itself
 	response         *http.Response            // set by sendRequest
+	sentAt           time.Duration             // of a timed request
+	isProcessing     atomic.Bool               // It has had an interim response.
 	closeOnce        sync.Once
 }
 
@@ -63,7 +72,7 @@ func (c *Client) newAttempt(ctx context.Context, endpoint *endpoint) *attempt {
 	a := &attempt{client: c, endpoint: endpoint, stallTimeout: c.options.StallTimeout}
 	a.recordProgress()
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
-	endpoint.addOpenAttempts(1)
+	endpoint.source.AddOpenRequests(1)
 	a.stallTimer = time.AfterFunc(c.options.StallTimeout, a.cancelIfStalled)
 	return a
 }
@@ -123,8 +132,12 @@ func (a *attempt) sendRequest(r request) error {
 		return permanentError{err}
 	}
 	httpRequest.ContentLength = r.bodyBytes
-	if r.header != nil {
-		httpRequest.Header = r.header
+	maps.Copy(httpRequest.Header, r.header)
+	if r.isHedge {
+		httpRequest.Header.Set(httputil.HedgedReadField, "1")
+	}
+	if r.isTimed {
+		httpRequest = a.startTiming(httpRequest)
 	}
 	if r.handlerTime > 0 {
 		a.stallTimer.Reset(a.stallTimeout + r.handlerTime)
@@ -132,7 +145,6 @@ func (a *attempt) sendRequest(r request) error {
 	if r.waitsForWorkingEndpoint {
 		go a.watchEndpoint()
 	}
-	startTime := time.Now()
 	a.response, err = a.client.options.Transport.RoundTrip(httpRequest) //nolint:bodyclose // attempt.Close closes it.
 	a.stallTimer.Stop()
 	if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain {
@@ -141,8 +153,7 @@ func (a *attempt) sendRequest(r request) error {
 	if err != nil {
 		return a.wrapError(err)
 	}
-	a.endpoint.health.respondedAt.Store(new(time.Now()))
-	a.client.roundTrip.addSample(time.Since(startTime))
+	a.recordResponse(r.isTimed)
 	if a.response.StatusCode/100 != 2 {
 		return readStatusError(a.endpoint.baseURL, r.method, a.response, a)
 	}
@@ -169,7 +180,7 @@ func (a *attempt) decodeJSON(document any) error {
 
 // Close ends the attempt. The connection is reused if the body was read in full.
 func (a *attempt) Close() {
-	a.closeOnce.Do(func() { a.endpoint.addOpenAttempts(-1) })
+	a.closeOnce.Do(func() { a.endpoint.source.AddOpenRequests(-1) })
 	a.stallTimer.Stop()
 	if a.response != nil {
 		_ = a.response.Body.Close() // Nothing more is needed from the body.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	maxRouteWait = 200 * time.Millisecond
 	// maxRoutedViewsPerSecond is the rate above which this client spreads a video over all endpoints.
 	maxRoutedViewsPerSecond = 50
-	// maxExcessAttempts spreads a video whose transfers are long, or do not start at offset 0.
-	maxExcessAttempts = 8
 )
 
 // videoRoutes knows which endpoints store a video.
@@ -49,7 +46,7 @@ func (c *Client) findRoute(ctx context.Context, id videoid.ID, isView bool) *end
 	if routes.countViews(id, isView) > maxRoutedViewsPerSecond {
 		return c.endpoints
 	}
-	return c.endpoints.withPreferred(slices.DeleteFunc(routes.router.FindEndpoints(id), c.endpoints.isAboveLoadBound))
+	return c.endpoints.withPreferred(routes.router.FindEndpoints(id))
 }
 
 // countViews returns the views per second of id. The caller holds the mutex.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 )
@@ -49,17 +50,19 @@ func TestReadsFollowTheRoutes(t *testing.T) {
 			if slices.Sort(servingHosts); strings.Join(slices.Compact(servingHosts), "") != expectedHosts {
 				t.Errorf("%s: actualHosts=%q expectedHosts=%s", situation, servingHosts, expectedHosts)
 			}
-			time.Sleep(avoidancePeriod)
+			time.Sleep(latency.AvoidancePeriod)
 		}
 		expectHosts("healthy", maxRoutedViewsPerSecond, "b")
 		expectHosts("viral", 2*maxRoutedViewsPerSecond, "abcd")
 		var openTransfers []*attempt
+		openCounts := map[string]int{}
 		for range 100 {
 			operation, _ := c.newFailover(c.findRoute(t.Context(), id, false))
 			openTransfers = append(openTransfers, c.newAttempt(t.Context(), operation.getEndpoint()))
+			openCounts[operation.getEndpoint().baseURL]++
 		}
 		for _, endpoint := range c.endpoints.endpoints {
-			if openCount := endpoint.openAttemptCount.Load(); openCount > 40 {
+			if openCount := openCounts[endpoint.baseURL]; openCount > 40 {
 				t.Errorf("url=%s has openCount=%d of 100 transfers", endpoint.baseURL, openCount)
 			}
 		}

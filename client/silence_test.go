@@ -233,9 +233,10 @@ func TestSilentEndpointIsAvoidedWhileItsHedgeHangs(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err = c.Stat(ctx, id.String())
-		if !slices.ContainsFunc(c.endpoints.endpoints, (*endpoint).hasFailedRecently) {
+		if !slices.ContainsFunc(c.endpoints.endpoints, func(e *endpoint) bool { return !e.source.IsHealthy(c.getElapsed()) }) {
 			t.Errorf("no endpoint is avoided after err=%v", err)
 		}
+		time.Sleep(minProbeTimeout) // The last probe ends.
 	})
 }
 

@@ -27,7 +27,7 @@ type transfer struct {
 func (r *Reader) startTransfer(firstIndex, lastIndex int) (*transfer, error) {
 	ctx, f, id := r.ctx, r.failover, r.id
 	isAfterStall := r.hasStalled && (firstIndex > 0 || r.continuesView)
-	get := request{method: http.MethodGet, path: getVideoPath(id), header: http.Header{}, isHedged: true}
+	get := request{method: http.MethodGet, path: getVideoPath(id), header: http.Header{}, isHedged: true, isVideoRead: true}
 	if r.continuesView {
 		get.header.Set(httputil.ContinuesViewField, "1")
 	}
@@ -39,7 +39,7 @@ func (r *Reader) startTransfer(firstIndex, lastIndex int) (*transfer, error) {
 	var a *attempt
 	var err error
 	if isAfterStall {
-		a = f.client.newAttempt(ctx, f.getEndpoint())
+		a, get = f.client.newAttempt(ctx, f.getEndpoint()), f.addressRequest(get, f.index)
 	} else if a, err = f.openResponse(ctx, get); err != nil {
 		return nil, err
 	}
