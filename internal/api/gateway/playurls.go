@@ -2,33 +2,27 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
+	"sync"
 
+	"github.com/valyala/fastjson"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
-const (
-	playURLsPath = "/v1/play-urls"
-
-	maxPlayIDCount      = 100
-	maxPlayRequestBytes = 64 << 10
-	// typicalPlayEntryBytes sizes the buffer of a response.
-	typicalPlayEntryBytes = 640
-)
+const playURLsPath = "/v1/play-urls"
 
 // Steering supplies the inputs of play URLs and redirects. No method blocks.
 type Steering interface {
@@ -38,78 +32,75 @@ type Steering interface {
 	GetOwnNode() clustermap.NodeIndex
 }
 
-type playRequest struct {
-	IDs              []string `json:"ids"`
-	Region           string   `json:"region"`
-	Viewer           string   `json:"viewer"`
-	ExpiresInSeconds *int64   `json:"expires_in_seconds"`
+// playBuffers is the memory of one request for play URLs.
+type playBuffers struct {
+	parser   fastjson.Parser
+	response []byte
 }
 
-// playPlan is a valid playRequest.
-type playPlan struct {
-	ranker  *routing.Ranker
-	request routing.Request // Without an ID.
-	// readURLKey is empty unless the URLs are private.
-	readURLKey string
-	expiresAt  time.Time
-}
+var playBufferPool = sync.Pool{New: func() any { return new(playBuffers) }}
 
 // handlePlayURLs needs no I/O: the URLs of a deleted video answer 410.
 func (server *Server) handlePlayURLs(request *http.Request) (response, error) {
-	isAuthorized := func(token string) bool {
-		return server.options.IsUploadToken(token) || server.options.IsGatewayToken(token)
-	}
-	if err := checkToken(request, isAuthorized, "upload"); err != nil {
+	if err := checkToken(request, server.isPlayToken, "upload"); err != nil {
 		return response{}, err
 	}
-	var parameters playRequest
-	if err := decodeURLRequest(request.Body, maxPlayRequestBytes, &parameters,
-		"a JSON object with ids, and optionally region, viewer and expires_in_seconds"); err != nil {
-		return response{}, err
-	}
-	plan, err := server.planPlayURLs(&parameters)
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxPlayRequestBytes+1))
 	if err != nil {
-		return response{}, err
+		return response{}, newRequestError(http.StatusBadRequest, "read body: %v", err)
 	}
-	body := append(make([]byte, 0, typicalPlayEntryBytes*len(parameters.IDs)), `{"videos":[`...)
-	for _, text := range parameters.IDs {
-		body = append(server.appendPlayEntry(body, &plan, text), ',')
-	}
-	body = append(bytes.TrimSuffix(body, []byte(",")), "]}\n"...)
-	return response{status: http.StatusOK, header: http.Header{"Content-Type": {"application/json"}}, body: body}, nil
+	buffers := playBufferPool.Get().(*playBuffers)
+	defer playBufferPool.Put(buffers)
+	err = server.encodePlayURLs(buffers, body)
+	return response{status: http.StatusOK, header: http.Header{"Content-Type": {"application/json"}}, body: slices.Clone(buffers.response)}, err
 }
 
-func (server *Server) planPlayURLs(parameters *playRequest) (plan playPlan, err error) {
-	if parameters.IDs == nil || len(parameters.IDs) > maxPlayIDCount {
-		return plan, newRequestError(http.StatusBadRequest,
-			"body must have ids, a list of at most %d video IDs: idCount=%d", maxPlayIDCount, len(parameters.IDs))
+// servePlayURLsOnLoop leaves every error to handlePlayURLs. A feed sends one request per ten reads, which through
+// net/http's parser and a goroutine would cost as much as five hits.
+func (server *Server) servePlayURLsOnLoop(post httpserver.ShortPost, writer *httpserver.ResponseWriter) (isAnswered bool) {
+	token := httputil.GetBearerToken(string(post.Authorization))
+	buffers := playBufferPool.Get().(*playBuffers)
+	defer playBufferPool.Put(buffers)
+	if server.options.Steering == nil || token == "" || !server.isPlayToken(token) || server.encodePlayURLs(buffers, post.Body) != nil {
+		return false
 	}
-	plan.ranker = server.options.Steering.GetRanker()
-	regions := plan.ranker.Map.Regions[:]
-	ownRegion := regions[plan.ranker.Map.Nodes[server.options.Steering.GetOwnNode()].Region]
-	if plan.request.Region = slices.Index(regions, cmp.Or(strings.TrimSpace(parameters.Region), ownRegion)); plan.request.Region < 0 {
-		return plan, newRequestError(http.StatusBadRequest, "region=%.100q is none of regions=%q", parameters.Region, regions)
+	server.metrics.countRequest(kindOther, http.StatusOK)
+	var scratch [20]byte
+	writer.WriteStatus(http.StatusOK)
+	writer.WriteField("Cache-Control", "no-store")
+	writer.WriteField("X-Content-Type-Options", "nosniff")
+	writer.WriteField("Content-Type", "application/json")
+	writer.WriteFieldBytes("Content-Length", strconv.AppendInt(scratch[:0], int64(len(buffers.response)), 10))
+	writer.EndHeader()
+	_, _ = writer.WriteChunk(cache.Chunk{Data: buffers.response}, 0, len(buffers.response)) // The writer keeps its error.
+	return true
+}
+
+func (server *Server) isPlayToken(token string) bool {
+	return server.options.IsUploadToken(token) || server.options.IsGatewayToken(token)
+}
+
+// encodePlayURLs sets buffers.response to the answer to the request in body.
+func (server *Server) encodePlayURLs(buffers *playBuffers, body []byte) error {
+	plan, err := server.planPlayURLs(&buffers.parser, body)
+	if err != nil {
+		return err
 	}
-	if plan.request.IsSeedStable = parameters.Viewer != ""; plan.request.IsSeedStable {
-		digest := sha256.Sum256([]byte(parameters.Viewer)) // Every node must compute the same seed.
-		plan.request.Seed = binary.BigEndian.Uint64(digest[:])
+	output := append(buffers.response[:0], `{"videos":[`...)
+	for _, id := range plan.ids {
+		output = append(server.appendPlayEntry(output, &plan, id.GetStringBytes()), ',')
 	}
-	if lifetimeSeconds := parameters.ExpiresInSeconds; lifetimeSeconds != nil {
-		plan.expiresAt = time.Now().Add(time.Duration(*lifetimeSeconds) * time.Second)
-		plan.readURLKey, err = server.getSigningKey()
-		err = cmp.Or(validateURLLifetime(*lifetimeSeconds), err)
-	}
-	return plan, err
+	buffers.response = append(bytes.TrimSuffix(output, []byte(",")), "]}\n"...)
+	return nil
 }
 
 // appendPlayEntry appends the JSON object of one requested ID.
-func (server *Server) appendPlayEntry(body []byte, plan *playPlan, text string) []byte {
-	body = appendJSONString(append(body, `{"id":`...), text)
-	var name [videoid.TextLength]byte
-	id, err := server.authenticateID(append(name[:0], strings.TrimSpace(text)...))
+func (server *Server) appendPlayEntry(output []byte, plan *playPlan, text []byte) []byte {
+	output = appendJSONString(append(output, `{"id":`...), text)
+	id, err := server.authenticateID(bytes.TrimSpace(text))
 	if err != nil {
 		server.metrics.invalidPlayIDs.Inc()
-		return append(appendJSONString(append(body, `,"error":`...), err.Error()), '}')
+		return append(appendJSONString(append(output, `,"error":`...), err.Error()), '}')
 	}
 	server.metrics.playVideos.Inc()
 	var pathStorage [256]byte
@@ -127,14 +118,14 @@ func (server *Server) appendPlayEntry(body []byte, plan *playPlan, text string) 
 	if request.ID = id; !request.IsSeedStable {
 		request.Seed = rand.Uint64()
 	}
-	body = append(body, `,"urls":[`...)
+	output = append(output, `,"urls":[`...)
 	var nodes [routing.RankedNodeCount]clustermap.NodeIndex
 	for _, node := range plan.ranker.AppendRanking(nodes[:0], request, server.options.Steering) {
-		body = appendJSONString(body, getBaseURL(plan.ranker.Map, node))
-		body = append(append(body[:len(body)-1], path...), `",`...) // The path needs no escapes.
+		output = appendJSONString(output, getBaseURL(plan.ranker.Map, node))
+		output = append(append(output[:len(output)-1], path...), `",`...) // The path needs no escapes.
 	}
-	body = append(bytes.TrimSuffix(body, []byte(",")), `],"prefetch_bytes":`...)
-	return append(strconv.AppendInt(body, server.options.GetPrefetchBytes(id), 10), '}')
+	output = append(bytes.TrimSuffix(output, []byte(",")), `],"prefetch_bytes":`...)
+	return append(strconv.AppendInt(output, server.options.GetPrefetchBytes(id), 10), '}')
 }
 
 func getBaseURL(clusterMap *clustermap.Map, node clustermap.NodeIndex) string {
@@ -142,12 +133,12 @@ func getBaseURL(clusterMap *clustermap.Map, node clustermap.NodeIndex) string {
 }
 
 // appendJSONString leaves only text that needs escapes to encoding/json, which allocates.
-func appendJSONString(body []byte, text string) []byte {
-	for _, character := range []byte(text) {
-		if character < ' ' || character > '~' || character == '"' || character == '\\' || character == '<' {
-			encoded, _ := json.Marshal(text) // A string cannot fail.
-			return append(body, encoded...)
+func appendJSONString[Text string | []byte](output []byte, text Text) []byte {
+	for index := range len(text) {
+		if character := text[index]; character < ' ' || character > '~' || character == '"' || character == '\\' || character == '<' {
+			encoded, _ := json.Marshal(string(text)) // A string cannot fail.
+			return append(output, encoded...)
 		}
 	}
-	return append(append(append(body, '"'), text...), '"')
+	return append(append(append(output, '"'), text...), '"')
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -143,13 +144,20 @@ func TestInvalidPlayRequestNamesItsCause(t *testing.T) {
 		return fixture.sendRequest(http.MethodPost, playURLsPath, strings.NewReader(body), fields...)
 	}
 	for body, expectedCause := range map[string]string{
-		``:                                  "must have ids",
-		`{"ids":null}`:                      "must have ids",
-		`{"ids":"a"}`:                       "must be a JSON object",
-		`{"ids":["a"`:                       "must be a JSON object",
-		`{"ids":[],"expires":1}`:            "unknown field",
-		`{"ids":[],"region":"north"}`:       `region="north" is none of regions=["east" "central" "west"]`,
-		`{"ids":[],"expires_in_seconds":0}`: "expires_in_seconds=0 is outside",
+		``:                                    "must be a JSON object",
+		`[]`:                                  "must be a JSON object",
+		`{"ids":[1]}`:                         "must be a string",
+		`{"ids":["\x"]}`:                      "must be a JSON object",
+		`{"ids":[]} {}`:                       "must be a JSON object",
+		`{"ids":[],"viewer":7}`:               `field "viewer"`,
+		`{"ids":[],"expires_in_seconds":1.5}`: `field "expires_in_seconds"`,
+		strings.Repeat("[", 60_000):           "must be a JSON object",
+		`{"ids":null}`:                        "must have ids",
+		`{"ids":"a"}`:                         "must be a JSON object",
+		`{"ids":["a"`:                         "must be a JSON object",
+		`{"ids":[],"expires":1}`:              "unknown field",
+		`{"ids":[],"region":"north"}`:         `region="north" is none of regions=["east" "central" "west"]`,
+		`{"ids":[],"expires_in_seconds":0}`:   "expires_in_seconds=0 is outside",
 		`{"ids":[""` + strings.Repeat(`,""`, 100) + `]}`:                     "idCount=101",
 		fmt.Sprintf(`{"ids":[],"viewer":"%*s"}`, maxPlayRequestBytes-20, ""): "maxBytes=65536",
 	} {
@@ -158,4 +166,65 @@ func TestInvalidPlayRequestNamesItsCause(t *testing.T) {
 	expectProblem(t, sendBody(`{"ids":[],"expires_in_seconds":60}`, uploadAuthorization), http.StatusConflict, "read-url.keys")
 	expectProblem(t, sendBody(`{"ids":[]}`), http.StatusUnauthorized, "missing token")
 	expectProblem(t, sendBody(`{"ids":[]}`, "Authorization: Bearer other"), http.StatusUnauthorized, "wrong token")
+}
+
+// TestPlayURLsAreEqualOnEveryPath compares a request that arrives whole with one that net/http parses.
+func TestPlayURLsAreEqualOnEveryPath(t *testing.T) {
+	fixture := startFixture(t, newFixedSteering(t).getOptions())
+	path, content := fixture.addVideo(1000)
+	body := fmt.Sprintf("\ufeff{\"ids\": [%q, \"\\u00e9\"],\r\n\t\"viewer\": null}\n", strings.TrimPrefix(path, videoPathPrefix))
+	whole := formatRequest(http.MethodPost, playURLsPath, uploadAuthorization, fmt.Sprint("Content-Length: ", len(body))) + body
+	chunked := formatRequest(http.MethodPost, playURLsPath, uploadAuthorization, "Transfer-Encoding: chunked") + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body)
+	client := fixture.dialRaw(chunked + strings.Repeat(whole, 50) + formatRequest(http.MethodGet, path))
+	expected := client.readReply(http.MethodPost)
+	expectStatus(t, expected, http.StatusOK)
+	for range 50 {
+		actual := client.readReply(http.MethodPost)
+		actual.Header["Date"] = expected.Header["Date"]
+		if !bytes.Equal(actual.body, expected.body) || !reflect.DeepEqual(actual.Header, expected.Header) {
+			t.Fatalf("actual=%v %s expected=%v %s", actual.Header, actual.body, expected.Header, expected.body)
+		}
+	}
+	if actual := client.readReply(http.MethodGet); !bytes.Equal(actual.body, content) {
+		t.Errorf("status=%d", actual.StatusCode)
+	}
+}
+
+func newPlayServer(t testing.TB) *Server {
+	options := newFixedSteering(t).getOptions()
+	options.Signer = videotest.NewSigner()
+	return NewServer(options)
+}
+
+func FuzzPlayRequest(f *testing.F) {
+	id, _ := videotest.GenerateVideo(1, 0, 1)
+	f.Add(fmt.Appendf(nil, `{"ids":[%q,"\ud800<\n"],"region":"east","viewer":"a","expires_in_seconds":1}`, id))
+	server := newPlayServer(f)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var buffers playBuffers
+		isValid := json.Valid(bytes.TrimPrefix(body, []byte("\ufeff")))
+		if err := server.encodePlayURLs(&buffers, body); err == nil && (!isValid || !json.Valid(buffers.response)) {
+			t.Errorf("body=%q response=%q", body, buffers.response)
+		}
+	})
+}
+
+func BenchmarkPlayURLs(b *testing.B) {
+	server := newPlayServer(b)
+	var texts []string
+	for seed := range 10 {
+		id, _ := videotest.GenerateVideo(uint64(seed), uint32(seed), 1)
+		texts = append(texts, id.String())
+	}
+	for name, lifetimeSeconds := range map[string]*int{"public": nil, "private": new(60)} {
+		body, _ := json.Marshal(map[string]any{"ids": texts, "viewer": "viewer", "expires_in_seconds": lifetimeSeconds})
+		b.Run(name, func(b *testing.B) {
+			var buffers playBuffers
+			for b.Loop() {
+				if err := server.encodePlayURLs(&buffers, body); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -26,7 +26,7 @@ func (server *Server) handleReadURL(request *http.Request) (response, error) {
 		return response{}, err
 	}
 	var parameters readURLRequest
-	if err := decodeURLRequest(request.Body, maxURLRequestBytes, &parameters, "a JSON object with id and expires_in_seconds"); err != nil {
+	if err := decodeURLRequest(request.Body, &parameters, "a JSON object with id and expires_in_seconds"); err != nil {
 		return response{}, err
 	}
 	grant, err := server.buildGrant(parameters)

@@ -69,6 +69,7 @@ func TestOnlyALargeGETIsRedirected(t *testing.T) {
 		"Range: bytes=0-1,300000-":  http.StatusPartialContent,
 		"If-None-Match: *":          http.StatusNotModified,
 		"If-Match: \"other\"":       http.StatusPreconditionFailed,
+		"Hedged-Read: 1":            http.StatusOK,
 		"Continues-View: 1":         http.StatusOK,
 		"X-Request-Id: any-request": http.StatusTemporaryRedirect,
 	} {

@@ -137,6 +137,8 @@ func NewServer(options Options) *Server {
 		HealthPath:      healthPath,
 		ServeRead:       server.serveRead,
 		ServeReadOnLoop: server.serveReadOnLoop,
+		ServeShortPost:  server.servePlayURLsOnLoop,
+		ShortPostPath:   playURLsPath,
 		Cache:           options.Cache,
 		Loops:           options.Loops,
 		IsHotRead:       server.isHotRead,

@@ -81,7 +81,7 @@ func (server *Server) handleUploadURL(request *http.Request) (response, error) {
 // parseUploadURLRequest accepts an empty body, which selects the defaults.
 func parseUploadURLRequest(body io.Reader, maxUploadBytes int64) (uploadURLRequest, error) {
 	parameters := uploadURLRequest{ExpiresInSeconds: defaultURLLifetimeSeconds, MaxBytes: maxUploadBytes}
-	if err := decodeURLRequest(body, maxURLRequestBytes, &parameters, "empty or a JSON object with expires_in_seconds and max_bytes"); err != nil {
+	if err := decodeURLRequest(body, &parameters, "empty or a JSON object with expires_in_seconds and max_bytes"); err != nil {
 		return parameters, err
 	}
 	if err := validateURLLifetime(parameters.ExpiresInSeconds); err != nil {
@@ -94,13 +94,10 @@ func parseUploadURLRequest(body io.Reader, maxUploadBytes int64) (uploadURLReque
 }
 
 // decodeURLRequest leaves parameters unchanged if body is empty.
-func decodeURLRequest(body io.Reader, maxBytes int64, parameters any, expectedForm string) error {
-	text, err := io.ReadAll(io.LimitReader(body, maxBytes+1))
+func decodeURLRequest(body io.Reader, parameters any, expectedForm string) error {
+	text, err := io.ReadAll(io.LimitReader(body, maxURLRequestBytes))
 	if err != nil {
 		return newRequestError(http.StatusBadRequest, "read body: %v", err)
-	}
-	if int64(len(text)) > maxBytes {
-		return newRequestError(http.StatusBadRequest, "body must be %s, of at most maxBytes=%d", expectedForm, maxBytes)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()

@@ -23,6 +23,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"slices"
 	"time"
 
@@ -89,17 +90,20 @@ func DecodeToken(keys []string, text []byte) (Grant, error) {
 	return Grant{}, ErrInvalid
 }
 
-type derivedKeys struct{ encryptionKey, macKey []byte }
+type derivedKeys struct {
+	encryptionKey []byte
+	mac           hash.Hash
+}
 
 func deriveKeys(key string) derivedKeys {
 	digest := sha512.Sum512([]byte("coralreel read URL v1\n" + key))
-	return derivedKeys{encryptionKey: digest[:32], macKey: digest[32:]}
+	return derivedKeys{encryptionKey: digest[:32], mac: hmac.New(sha256.New, digest[32:])}
 }
 
 func (keys derivedKeys) computeMAC(plaintext []byte) []byte {
-	mac := hmac.New(sha256.New, keys.macKey)
-	mac.Write(plaintext)
-	return mac.Sum(nil)[:aes.BlockSize]
+	keys.mac.Reset()
+	keys.mac.Write(plaintext)
+	return keys.mac.Sum(nil)[:aes.BlockSize]
 }
 
 func (keys derivedKeys) applyKeyStream(counterBlock, input []byte) []byte {

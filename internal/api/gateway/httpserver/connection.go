@@ -52,7 +52,7 @@ type connection struct {
 	emptyLineBytes int // since the previous request
 
 	isBusy      bool // The loop ignores the socket's events. Only the loop uses this field.
-	headerBytes int  // of request, or 0 unless the fast parser has accepted the current request
+	headerBytes int  // of request or of an answered ShortPost, or 0 unless a fast parser has accepted the current request
 	// interimTimer is set only while a read is suspended.
 	interimTimer eventloop.Timer
 

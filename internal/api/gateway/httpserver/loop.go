@@ -60,10 +60,13 @@ func (connection *connection) HandleSocket(loop *eventloop.Loop) {
 func (connection *connection) serveOnLoop(loop *eventloop.Loop) ReadOutcome {
 	serve := connection.server.options.ServeReadOnLoop
 	connection.request.QueueTime = loop.GetQueueTime()
-	if connection.headerBytes == 0 || serve == nil {
+	defer connection.recoverHandler()
+	if connection.headerBytes == 0 {
+		return connection.servePostOnLoop()
+	}
+	if serve == nil {
 		return ReadDeclined
 	}
-	defer connection.recoverHandler()
 	return serve(loop, &connection.request, &connection.writer)
 }
 

@@ -58,14 +58,14 @@ func parseReadRequest(input []byte, options *Options, request *ReadRequest) int 
 	if remaining, ok = cutPrefix(remaining, requestLineSuffix); !ok {
 		return 0
 	}
-	if remaining, ok = parseFields(remaining, request); !ok {
+	if remaining, ok = parseFields(remaining, func(name, value []byte) bool { return applyField(name, value, request) }); !ok {
 		return 0
 	}
 	return len(input) - len(remaining)
 }
 
-// parseFields consumes the header fields and the empty line after them.
-func parseFields(input []byte, request *ReadRequest) (remaining []byte, ok bool) {
+// parseFields consumes the header fields and the empty line after them. It fails at a field that visit does not handle.
+func parseFields(input []byte, visit func(name, value []byte) (isHandled bool)) (remaining []byte, ok bool) {
 	for hostCount := 0; ; {
 		if remaining, ok = cutPrefix(input, "\r\n"); ok {
 			return remaining, hostCount == 1
@@ -76,7 +76,7 @@ func parseFields(input []byte, request *ReadRequest) (remaining []byte, ok bool)
 			return nil, false
 		}
 		value, input = cutClass(input, valueClass)
-		if input, ok = cutPrefix(input, "\r\n"); !ok || !applyField(name, bytes.TrimSpace(value), request) {
+		if input, ok = cutPrefix(input, "\r\n"); !ok || !visit(name, bytes.TrimSpace(value)) {
 			return nil, false
 		}
 		if isFieldName(name, "host") {

@@ -64,6 +64,10 @@ type Options struct {
 	ServeRead func(ctx context.Context, request *ReadRequest, writer *ResponseWriter) error
 	// ServeReadOnLoop sees a read first, and must not block.
 	ServeReadOnLoop func(loop *eventloop.Loop, request *ReadRequest, writer *ResponseWriter) ReadOutcome
+	// ServeShortPost, if not nil, sees a POST of ShortPostPath first, if that has arrived whole. It runs on a loop, and must not
+	// block. It writes a whole response with at most one WriteChunk, or nothing, which passes the request to Handler.
+	ServeShortPost func(post ShortPost, writer *ResponseWriter) (isAnswered bool)
+	ShortPostPath  string
 	// Cache, if not nil, is where ServeReadOnLoop will look for chunks. The Server only prefetches from it.
 	Cache *cache.Cache
 	// Loops need sockets, and must outlive Shutdown. By default the Server has one loop of its own.
