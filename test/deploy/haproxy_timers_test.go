@@ -17,8 +17,11 @@ import (
 // To HAProxy, a stall of the machine is a hung node. So a test either turns off the timers with these replacements,
 // or keeps the shipped ones and uses runWithStallMonitor.
 var (
-	// A server then fails a health check only by its answer.
-	noCheckTimeouts = []string{"timeout check 1500ms", "timeout check 1h", "timeout server 1s", "timeout server 1h", "timeout connect 5s", "timeout connect 1h"}
+	// A server then fails a health check only by its answer, and keeps its transfers.
+	noCheckTimeouts = []string{
+		"timeout check 1500ms", "timeout check 1h", "timeout server 1s", "timeout server 1h", "timeout connect 5s", "timeout connect 1h",
+		" 10000:", " 3600000:", " 30000:", " 3600000:",
+	}
 	// A read then stays on its node.
 	noMoves = []string{"inspect-delay 500ms", "inspect-delay 1h"}
 	// A read then follows its route, although that node is late.
