@@ -56,16 +56,17 @@ func (cluster *routedCluster) runCommand(arguments ...string) []byte {
 
 func fetchBody(url string) ([]byte, error) {
 	// The timeout is far below the 10 minutes for which a proxy waits for a slow node.
+	startTime := time.Now()
 	response, err := (&http.Client{Timeout: 30 * time.Second}).Get(url)
 	if err != nil {
-		return nil, err
+		return nil, attributeToRequest(startTime, err)
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("url=%.50s status=%d body=%s", url, response.StatusCode, body)
 	}
-	return body, err
+	return body, attributeToRequest(startTime, err)
 }
 
 func checkVideo(baseURL string, video testcluster.Video) error {

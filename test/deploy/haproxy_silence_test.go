@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,27 +81,29 @@ func TestHAProxyRepeatsNoSlowReadWithARouteIfChecksAreSlow(t *testing.T) {
 func checkSlowReadsAreSentOnce(t *testing.T, configureRoutes func(proxySite) proxySite, serveCheck func(nodeName string, writer http.ResponseWriter)) {
 	const readCount = 50
 	runWithStallMonitor(t, moveStallLimit, func(t *testing.T, site proxySite) error {
-		var receivedCount atomic.Int64
+		var receivedCounts [readCount]atomic.Int64
 		proxy := configureRoutes(site.withMockNodes(func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == mockVideoPath {
-				receivedCount.Add(1)
+				index, _ := strconv.Atoi(request.URL.RawQuery)
+				receivedCounts[index].Add(1)
 				wait.Sleep(request.Context(), 1500*time.Millisecond)
 			} else {
 				serveCheck(nodeName, writer)
 			}
 		})).startObservedProxy(proxySite.startPlainHAProxy)
 		var reads errgroup.Group
-		for range readCount {
+		for index := range readCount {
 			reads.Go(func() error {
-				_, err := fetchBody(proxy.url + mockVideoPath)
-				return err
+				startTime := time.Now()
+				_, err := fetchBody(fmt.Sprint(proxy.url, mockVideoPath, "?", index))
+				if count := receivedCounts[index].Load(); count != 1 {
+					err = errors.Join(err, fmt.Errorf("index=%d receivedCount=%d", index, count))
+				}
+				return attributeToRequest(startTime, err)
 			})
 			time.Sleep(20 * time.Millisecond)
 		}
-		if err := reads.Wait(); err != nil || receivedCount.Load() != readCount {
-			return errors.Join(err, fmt.Errorf("receivedCount=%d readCount=%d", receivedCount.Load(), readCount))
-		}
-		return nil
+		return reads.Wait()
 	})
 }
 
@@ -187,11 +190,12 @@ type hungRequest struct {
 }
 
 func checkRequest(t *testing.T, proxyURL string, request hungRequest, timeout time.Duration) error {
+	startTime := time.Now()
 	status, err := sendWithTimeout(t, request.method, proxyURL+request.path, request.bodyBytes, timeout)
 	if err == nil && status != request.expectedStatus {
-		return fmt.Errorf("status=%d expectedStatus=%d", status, request.expectedStatus)
+		err = fmt.Errorf("status=%d expectedStatus=%d", status, request.expectedStatus)
 	}
-	return err
+	return attributeToRequest(startTime, err)
 }
 
 // checkHungRequests expects each response within 5 s, also in an isolated region.

@@ -28,15 +28,21 @@ func TestNginxKeepsALateHandshake(t *testing.T) {
 			connections.recordRequest(nodeName, request)
 			_, _ = io.WriteString(writer, nodeName)
 		}).startNginxForTLSMocks()
+		var slowestRead timeSpan // Only a read's handshake has a timeout below 5 s.
 		for index := range 5 {
+			startTime := time.Now()
 			if _, err := fetchNodeName(t, http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", url, index), ""); err != nil {
 				return err
+			}
+			if time.Since(startTime) > slowestRead.end.Sub(slowestRead.start) {
+				slowestRead = timeSpan{startTime, time.Now()}
 			}
 		}
 		// The handshakes of health checks may be in progress. A discarded one stays in the difference for good.
 		for deadline := time.Now().Add(10 * time.Second); connections.count.Load() != handshakeCount.Load(); time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("only usedCount=%d of handshakeCount=%d connections carried a request", connections.count.Load(), handshakeCount.Load())
+				err := fmt.Errorf("only usedCount=%d of handshakeCount=%d connections carried a request", connections.count.Load(), handshakeCount.Load())
+				return requestError{err, slowestRead}
 			}
 		}
 		return nil
@@ -62,8 +68,10 @@ func TestNginxAddsNoWorkToAnOverload(t *testing.T) {
 		startTime := time.Now()
 		isOverloaded.Store(true)
 		for ; time.Since(startTime) < 4*time.Second; readCount++ { // Health checks would remove a hung node within 3 s.
-			if nodeName, err := fetchNodeName(t, http.MethodGet, proxyURL+mockVideoPath, ""); !strings.HasPrefix(nodeName, "east") {
-				return errors.Join(err, fmt.Errorf("a read reached nodeName=%s", nodeName))
+			readTime := time.Now()
+			nodeName, err := fetchNodeName(t, http.MethodGet, proxyURL+mockVideoPath, "")
+			if count := receivedCount.Load() - readCount; !strings.HasPrefix(nodeName, "east") || count != 1 {
+				return attributeToRequest(readTime, errors.Join(err, fmt.Errorf("a read reached nodeName=%s with attemptCount=%d", nodeName, count)))
 			}
 			time.Sleep(5 * time.Millisecond) // nginx closes a connection after 1,000 requests.
 		}

@@ -36,16 +36,17 @@ func fetchNodeName(t *testing.T, method, url, attemptKey string) (string, error)
 	if attemptKey != "" {
 		request.Header.Set(httputil.UploadAttemptField, attemptKey)
 	}
+	startTime := time.Now()
 	response, err := (&http.Client{Timeout: 30 * time.Second}).Do(request)
 	if err != nil {
-		return "", err
+		return "", attributeToRequest(startTime, err)
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	nodeName, hasBody := strings.CutSuffix(string(content), body)
 	if err != nil || !hasBody || response.StatusCode != http.StatusOK || response.Close {
-		return "", errors.Join(err, fmt.Errorf("method=%s url=%s: status=%d closesConnection=%t content=%q",
-			method, url, response.StatusCode, response.Close, content))
+		return "", attributeToRequest(startTime, errors.Join(err, fmt.Errorf("method=%s url=%s: status=%d closesConnection=%t content=%q",
+			method, url, response.StatusCode, response.Close, content)))
 	}
 	return nodeName, nil
 }
@@ -247,8 +248,9 @@ func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 		}).startPlainHAProxy()
 		checkSentOnce := func(path string) error {
 			readCount.Store(0)
+			startTime := time.Now()
 			if _, err := fetchBody(proxyURL + path); err != nil || readCount.Load() != 1 {
-				return errors.Join(err, fmt.Errorf("path=%s isOverloaded=%t readCount=%d", path, isOverloaded.Load(), readCount.Load()))
+				return attributeToRequest(startTime, errors.Join(err, fmt.Errorf("path=%s isOverloaded=%t readCount=%d", path, isOverloaded.Load(), readCount.Load())))
 			}
 			return nil
 		}

@@ -260,7 +260,8 @@ func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
 					startTime := time.Now()
 					nodeName, err := fetchBody(proxy.url + mockVideoPath)
 					if duration := time.Since(startTime); string(nodeName) != expectedName || duration > hotReadLimit {
-						return errors.Join(err, fmt.Errorf("index=%d nodeName=%s expectedName=%s duration=%s", index, nodeName, expectedName, duration))
+						err = errors.Join(err, fmt.Errorf("index=%d nodeName=%s expectedName=%s duration=%s", index, nodeName, expectedName, duration))
+						return attributeToRequest(startTime, err)
 					}
 				}
 				return nil
