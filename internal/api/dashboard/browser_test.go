@@ -4,11 +4,9 @@
 package dashboard_test
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -19,61 +17,20 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/coralreel/coralreel/internal/api/admin/admintest"
+	"github.com/coralreel/coralreel/internal/testutil/browsertest"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 const browserTimeout = 3 * time.Minute
 
-type browser struct {
-	*testing.T
-	ctx context.Context
-}
+type browser struct{ browsertest.Browser }
 
-// startBrowser returns a tab whose exceptions and policy violations fail the test.
-func startBrowser(t *testing.T) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WindowSize(1280, 900),
-		chromedp.Flag("disable-quic", true), chromedp.IgnoreCertErrors, chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
-	ctx, cancelTab := chromedp.NewContext(ctx)
-	messages, done := chromedp.Console(ctx), make(chan struct{})
-	go func() {
-		defer close(done)
-		for message, err := range messages {
-			if err == nil && (message.IsException() || message.Source == "security") {
-				t.Errorf("console: %s", message)
-			}
-		}
-	}()
-	t.Cleanup(func() {
-		cancelTab()
-		cancelAllocator()
-		cancelTimeout()
-		<-done
-	})
-	return browser{t, ctx}
-}
-
-func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.Helper()
-	if err := chromedp.Do(b.ctx, actions...); err != nil {
-		b.Fatal(err)
-	}
-}
-
-func (b browser) evaluateText(expression string) string {
-	b.Helper()
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("(async () => String(await ("+expression+")))()", chromedp.EvalAwaitPromise))
-	if err != nil {
-		b.Fatalf("expression=%q: %v", expression, err)
-	}
-	return text
-}
+func startBrowser(t *testing.T) browser { return browser{browsertest.Start(t, browserTimeout)} }
 
 func (b browser) waitForValue(expression, expectedText string) {
 	b.Helper()
-	admintest.WaitUntil(b.T, func() error {
-		if text := b.evaluateText(expression); !strings.Contains(text, expectedText) {
+	admintest.WaitUntil(b.TB, func() error {
+		if text := b.EvaluateText(expression); !strings.Contains(text, expectedText) {
 			return fmt.Errorf("expression=%q is %q, expectedText=%q", expression, text, expectedText)
 		}
 		return nil
@@ -88,18 +45,7 @@ func (b browser) waitForText(expectedText string) {
 
 func (b browser) typeText(selector chromedp.CSS, text string) {
 	b.Helper()
-	b.runActions(chromedp.SendKeys(selector, text))
-}
-
-func (b browser) saveScreenshot(name string) {
-	b.Helper()
-	image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-	if err == nil {
-		err = os.WriteFile(filepath.Join(b.ArtifactDir(), name+".png"), image, 0o644)
-	}
-	if err != nil {
-		b.Fatal(err)
-	}
+	b.RunActions(chromedp.SendKeys(selector, text))
 }
 
 func TestUploadPlayAndSeekColdVideo(t *testing.T) {
@@ -110,26 +56,26 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 	}
 	cluster := admintest.Start(t, devcluster.Options{RegionRoundTrip: devcluster.DefaultRegionRoundTrip})
 	b := startBrowser(t)
-	b.runActions(chromedp.Navigate(cluster.Nodes[0].AdminURL))
+	b.RunActions(chromedp.Navigate(cluster.Nodes[0].AdminURL))
 	b.typeText("#token", cluster.UploadToken+"\r")
 	b.waitForText("not an admin token")
 	b.typeText("#token", " "+cluster.Token+" \r")
 	b.waitForText("3 of 3 nodes up")
 	b.waitForValue(`[...document.querySelectorAll("#storage .meter div")].every((fill) => fill.offsetWidth <= 2)`, "true")
 
-	b.runActions(chromedp.SetUploadFiles(chromedp.CSS("#upload-file"), []string{clipPath}), chromedp.Click(chromedp.CSS("#upload-submit")))
+	b.RunActions(chromedp.SetUploadFiles(chromedp.CSS("#upload-file"), []string{clipPath}), chromedp.Click(chromedp.CSS("#upload-submit")))
 	b.waitForText("replicas, and no committed stripe")
-	id := strings.TrimPrefix(b.evaluateText("location.hash"), "#/videos/")
-	b.runActions(chromedp.Click(chromedp.CSS("#demote")))
+	id := strings.TrimPrefix(b.EvaluateText("location.hash"), "#/videos/")
+	b.RunActions(chromedp.Click(chromedp.CSS("#demote")))
 	b.waitForText("fragments only")
 	b.waitForText("9 of 9; any 3 rebuild")
 
 	const player = `document.getElementById("player")`
-	b.evaluateText(player + ".play()")
+	b.EvaluateText(player + ".play()")
 	b.waitForValue(player+".currentTime > 0.5", "true")
 	for _, seconds := range []int{50, 20} {
 		// The callback reports the time of a frame that was decoded and shown.
-		b.evaluateText(fmt.Sprintf(`new Promise((resolve) => {
+		b.EvaluateText(fmt.Sprintf(`new Promise((resolve) => {
 			const player = %[1]s;
 			const checkFrame = (_, frame) => (frame.mediaTime > %[2]d && frame.mediaTime < %[2]d + 5 ? resolve() : player.requestVideoFrameCallback(checkFrame));
 			player.requestVideoFrameCallback(checkFrame);
@@ -142,24 +88,24 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 	// One or two views exceed the promotion's rate, but not its count.
 	b.waitForValue(`[...document.querySelectorAll("#video-regions .meter div")].some((fill) =>
 		fill.offsetWidth > 10 && fill.offsetWidth < fill.parentElement.offsetWidth / 2)`, "true")
-	b.saveScreenshot("video")
+	b.SaveScreenshot("video")
 	if _, body := cluster.CallAdmin(t, http.MethodGet, "/v1/status", cluster.Token, nil); !regexp.MustCompile(`"rebuilds":[1-9]`).MatchString(body) {
 		t.Error("playback rebuilt nothing from fragments")
 	}
-	b.runActions(chromedp.Click(chromedp.CSS("#promote")))
+	b.RunActions(chromedp.Click(chromedp.CSS("#promote")))
 	b.waitForText("pinned until")
 
-	pageURL := b.evaluateText("location.href")
-	b.runActions(chromedp.Click(chromedp.CSS(".brand")))
+	pageURL := b.EvaluateText("location.href")
+	b.RunActions(chromedp.Click(chromedp.CSS(".brand")))
 	b.typeText("#video-query", pageURL+"\r")
 	b.waitForValue("location.href", pageURL)
-	b.runActions(chromedp.Click(chromedp.CSS(".brand")))
+	b.RunActions(chromedp.Click(chromedp.CSS(".brand")))
 	b.waitForValue(`document.querySelector("#hottest a")?.href`, id)
 	if err := cluster.Kill(t.Context(), "west-1"); err != nil {
 		t.Fatal(err)
 	}
 	b.waitForText("1 video below the target layout")
-	if text := b.evaluateText("location.href + document.cookie + JSON.stringify(localStorage) + JSON.stringify(performance.getEntries())"); strings.Contains(text, cluster.Token) {
+	if text := b.EvaluateText("location.href + document.cookie + JSON.stringify(localStorage) + JSON.stringify(performance.getEntries())"); strings.Contains(text, cluster.Token) {
 		t.Error("the token is in a URL, a cookie or persistent storage")
 	}
 	if err := cluster.Client.Delete(t.Context(), id); err != nil {
@@ -167,11 +113,11 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 	}
 	b.typeText("#video-query", " "+cluster.Nodes[1].URL+"/v1/videos/"+id+".mp4?t=1\r")
 	b.waitForText("video is deleted")
-	b.runActions(chromedp.Reload())
+	b.RunActions(chromedp.Reload())
 	b.waitForText("video is deleted")
 	b.typeText("#video-query", "<img src=x>\r")
 	b.waitForText("That is not a video ID")
 	b.waitForValue(`document.getElementById("video-query").value`, "<img src=x>")
-	b.evaluateText(`document.getElementById("sign-out").click()`)
-	b.runActions(chromedp.WaitVisible(chromedp.CSS("#token")))
+	b.EvaluateText(`document.getElementById("sign-out").click()`)
+	b.RunActions(chromedp.WaitVisible(chromedp.CSS("#token")))
 }

@@ -48,15 +48,15 @@ func (b browser) requireSuccess(err error) {
 
 func (b browser) signIn(pageURL, token string) {
 	b.Helper()
-	b.runActions(chromedp.Navigate(pageURL))
+	b.RunActions(chromedp.Navigate(pageURL))
 	b.typeText("#token", token+"\r")
 }
 
 // waitForBanner waits until the banner shows all of expectedTexts at once.
 func (b browser) waitForBanner(expectedTexts ...string) {
 	b.Helper()
-	admintest.WaitUntil(b.T, func() error {
-		text := b.evaluateText(bannerText)
+	admintest.WaitUntil(b.TB, func() error {
+		text := b.EvaluateText(bannerText)
 		for _, expectedText := range expectedTexts {
 			if !strings.Contains(text, expectedText) {
 				return errors.New("the banner lacks " + expectedText + ": " + text)
@@ -68,7 +68,7 @@ func (b browser) waitForBanner(expectedTexts ...string) {
 
 func (b browser) requireNoText(unexpectedTexts ...string) {
 	b.Helper()
-	text := b.evaluateText("document.body.innerText")
+	text := b.EvaluateText("document.body.innerText")
 	for _, unexpectedText := range unexpectedTexts {
 		if strings.Contains(text, unexpectedText) {
 			b.Errorf("the page shows %q:\n%s", unexpectedText, text)
@@ -76,7 +76,7 @@ func (b browser) requireNoText(unexpectedTexts ...string) {
 	}
 }
 
-func demoteVideo(t *testing.T, cluster *admintest.Cluster, id string) error {
+func demoteVideo(t testing.TB, cluster *admintest.Cluster, id string) error {
 	if response, body := cluster.CallAdmin(t, http.MethodPost, "/v1/videos/"+id+"/demote", cluster.Token, nil); response.StatusCode != http.StatusOK {
 		return errors.New(body)
 	}
@@ -134,7 +134,7 @@ func testProxyFails(b browser, cluster *admintest.Cluster, videoHash string) {
 	b.waitForText("not an admin token")
 	b.typeText("#token", cluster.Token+"\r")
 	b.waitForBanner("Healthy")
-	b.runActions(chromedp.Navigate(server.URL + "/operations/videos/dashboard" + videoHash))
+	b.RunActions(chromedp.Navigate(server.URL + "/operations/videos/dashboard" + videoHash))
 	b.waitForText("9 of 9")
 	failureStatusCode.Store(http.StatusBadGateway)
 	b.waitForText("a proxy in front of it, answered with status 502")
@@ -163,7 +163,7 @@ func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {
 		b.waitForValue(`document.querySelectorAll("#regions .node:not(.unknown)").length === 0`, "true")
 		b.waitForValue(`[...document.querySelectorAll(".disks .badge")].map((badge) => badge.className)`, "badge unknown,badge unknown")
 		b.waitForValue(`[...document.querySelectorAll("#stale-links a")].map((link) => link.href)`, cluster.Nodes[3].AdminURL+"/dashboard/")
-		b.saveScreenshot("stale")
+		b.SaveScreenshot("stale")
 		b.requireSuccess(fault.repair(b.Context(), "east-0"))
 	}
 }
@@ -171,7 +171,7 @@ func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {
 func testFarLinkIsCut(b browser, cluster *admintest.Cluster, _ string) {
 	b.requireSuccess(cluster.Cut(b.Context(), "central", "west"))
 	b.waitForBanner("Degraded", "between central and west", "Repair the network", "Safe to stop: no node")
-	b.saveScreenshot("link")
+	b.SaveScreenshot("link")
 	b.waitForValue(bannerContrast+" >= 4.5", "true")
 	b.signIn(cluster.Nodes[6].AdminURL, cluster.Token)
 	b.waitForBanner("Region central does not answer west-0", "the view of west-0")
@@ -184,26 +184,26 @@ func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
 	b.waitForValue(`document.querySelector("#regions > :last-child").innerText`, "Reads\nunknown")
 	b.waitForValue(`document.querySelector("#regions .node.critical") === null`, "true")
 	b.waitForText("≥ 0/s failed")
-	b.saveScreenshot("region")
+	b.SaveScreenshot("region")
 
-	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.EvaluateText(`location.hash = "` + videoHash + `"`)
 	b.waitForText("6 of 9")
-	b.runActions(chromedp.Click(chromedp.CSS("#promote")))
+	b.RunActions(chromedp.Click(chromedp.CSS("#promote")))
 	b.waitForText("Partly promoted in east and central; west confirmed 0 of 2 replicas")
 	b.waitForValue("document.activeElement.id", "promote")
 	b.requireNoText("missing")
-	b.saveScreenshot("promotion")
+	b.SaveScreenshot("promotion")
 
 	b.signIn(cluster.Nodes[6].AdminURL, cluster.Token)
 	b.waitForBanner("Unknown", "west-0 reaches neither east nor central", "Restart no node", "If none answers, start the stopped")
-	b.saveScreenshot("isolated")
+	b.SaveScreenshot("isolated")
 
 	// At width 3 a region reads a cold video by itself, unless it lacks a node.
 	b.requireSuccess(cluster.Pause(b.Context(), "west-2"))
-	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.EvaluateText(`location.hash = "` + videoHash + `"`)
 	b.waitForText("The other regions may be serving it")
 	b.requireNoText("Unreadable")
-	b.saveScreenshot("isolated-video")
+	b.SaveScreenshot("isolated-video")
 	b.waitForValue(`document.querySelector("#cluster-health .links a")?.href`, videoHash)
 	b.requireSuccess(cluster.Resume(b.Context(), "west-2"))
 	b.requireSuccess(cluster.Heal(b.Context()))
@@ -212,7 +212,7 @@ func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
 func testQuorumIsLost(b browser, cluster *admintest.Cluster, _ string) {
 	b.requireSuccess(cluster.Kill(b.Context(), "central-controller-0", "west-controller-0"))
 	b.waitForBanner("Degraded", "no quorum", "Start the stopped controllers")
-	b.saveScreenshot("quorum")
+	b.SaveScreenshot("quorum")
 	b.requireSuccess(cluster.Restart(b.Context(), "central-controller-0", "west-controller-0"))
 }
 
@@ -223,16 +223,16 @@ func testDiskFails(b browser, cluster *admintest.Cluster, _ string) {
 	b.requireSuccess(os.Rename(node.FastDirectory, node.FastDirectory+".unmounted"))
 	b.requireSuccess(cluster.Restart(b.Context(), node.Name))
 	b.waitForBanner("Degraded", "A disk has failed: "+node.Name, "replace that disk")
-	b.saveScreenshot("disk")
+	b.SaveScreenshot("disk")
 	b.requireSuccess(cluster.Kill(b.Context(), node.Name))
 	b.requireSuccess(errors.Join(os.RemoveAll(node.FastDirectory), os.Rename(node.FastDirectory+".unmounted", node.FastDirectory)))
 	b.requireSuccess(cluster.Restart(b.Context(), node.Name))
 }
 
 func testVideoIsUnreadable(b browser, cluster *admintest.Cluster, videoHash string) {
-	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.EvaluateText(`location.hash = "` + videoHash + `"`)
 	b.waitForText("9 of 9")
-	b.runActions(chromedp.Click(chromedp.CSS("#demote")))
+	b.RunActions(chromedp.Click(chromedp.CSS("#demote")))
 	b.waitForText("fragments only")
 	stopped := []string{"east-2", "central-1", "central-2", "west-0", "west-1", "west-2"}
 	b.requireSuccess(cluster.Kill(b.Context(), stopped...))
@@ -241,15 +241,15 @@ func testVideoIsUnreadable(b browser, cluster *admintest.Cluster, videoHash stri
 	b.waitForText("2 of the 3 fragments that a read needs; 6 unreachable, 1 missing")
 	b.waitForText("east-1 missing")
 	b.waitForText("east-2 unreachable")
-	b.saveScreenshot("video")
-	b.runActions(chromedp.Click(chromedp.CSS(".brand")))
+	b.SaveScreenshot("video")
+	b.RunActions(chromedp.Click(chromedp.CSS(".brand")))
 	b.waitForBanner("Unavailable", "1 video cannot be read")
-	b.saveScreenshot("overview")
+	b.SaveScreenshot("overview")
 	b.requireSuccess(cluster.Restart(b.Context(), stopped...))
 }
 
 func testSumsArePartial(b browser, cluster *admintest.Cluster, _ string) {
-	b.evaluateText(`document.getElementById("node-measure").value = "reads"`)
+	b.EvaluateText(`document.getElementById("node-measure").value = "reads"`)
 	b.waitForText("counted per region")
 	b.requireNoText("≥")
 	b.requireSuccess(cluster.Kill(b.Context(), "west-1"))
@@ -265,19 +265,19 @@ func testVideoPageFollowsCluster(b browser, cluster *admintest.Cluster, videoHas
 	b.typeText("#video-query", cluster.Nodes[0].URL+readurl.PathPrefix+strings.Repeat("A", 144)+".mp4\r")
 	b.waitForText("token of a private URL")
 
-	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.EvaluateText(`location.hash = "` + videoHash + `"`)
 	b.waitForText("fragments only")
-	b.runActions(chromedp.Click(chromedp.CSS("#promote")))
+	b.RunActions(chromedp.Click(chromedp.CSS("#promote")))
 	b.waitForText("Promoted in every region")
 	b.waitForText("replicas where it is watched")
-	admintest.WaitUntil(b.T, func() error { return demoteVideo(b.T, cluster, strings.TrimPrefix(videoHash, "#/videos/")) })
+	admintest.WaitUntil(b.TB, func() error { return demoteVideo(b.TB, cluster, strings.TrimPrefix(videoHash, "#/videos/")) })
 	b.waitForText("fragments only")
 	b.requireNoText("Promoted in every region", "paused for the whole cluster")
 
 	controllers, err := membership.Connect(b.Context(), []string{cluster.Nodes[0].AdminURL}, cluster.Token)
 	b.requireSuccess(err)
 	setDemotionPaused := func(isPaused bool) {
-		admintest.WaitUntil(b.T, func() error {
+		admintest.WaitUntil(b.TB, func() error {
 			_, err := controllers.SubmitChange(b.Context(), protocol.ChangeRequest{IsDemotionPaused: &isPaused, Apply: true})
 			return err
 		})
@@ -290,7 +290,7 @@ func testVideoPageFollowsCluster(b browser, cluster *admintest.Cluster, videoHas
 func testDisksAreFull(b browser, cluster *admintest.Cluster, _ string) {
 	// The Go client would repeat the refused upload.
 	for statusCode := http.StatusCreated; statusCode == http.StatusCreated; {
-		request, err := http.NewRequestWithContext(b.ctx, http.MethodPost, cluster.Nodes[0].URL+"/v1/videos", bytes.NewReader(make([]byte, 500_000)))
+		request, err := http.NewRequestWithContext(b.GetContext(), http.MethodPost, cluster.Nodes[0].URL+"/v1/videos", bytes.NewReader(make([]byte, 500_000)))
 		b.requireSuccess(err)
 		request.Header.Set("Authorization", "Bearer "+cluster.Token)
 		response, err := http.DefaultClient.Do(request)
@@ -299,5 +299,5 @@ func testDisksAreFull(b browser, cluster *admintest.Cluster, _ string) {
 		b.requireSuccess(response.Body.Close())
 	}
 	b.waitForBanner("Uploads fail", "no free space on")
-	b.saveScreenshot("full")
+	b.SaveScreenshot("full")
 }

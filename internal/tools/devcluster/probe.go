@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,10 +28,11 @@ func (c *Cluster) probeRegions(ctx context.Context, nodes []*process) error {
 	if err != nil {
 		return err
 	}
-	client, err := c.NewHTTPClient()
+	roots, err := c.LoadRootCAs()
 	if err != nil {
 		return err
 	}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	var uploaders []*process
 	for region := range regionNames {
 		regionNodes := selectRegion(nodes, region)

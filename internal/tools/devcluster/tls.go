@@ -2,8 +2,7 @@ package devcluster
 
 import (
 	"context"
-	"crypto/tls"
-	"net/http"
+	"crypto/x509"
 	"path/filepath"
 
 	"github.com/coralreel/coralreel/internal/control/membership"
@@ -46,14 +45,13 @@ func addTLSSettings(p *process, settings config.Values) config.Values {
 		buildTLSSettings(filepath.Join(directory, secrets.ListenerCertificateFile), filepath.Join(directory, secrets.ListenerKeyFile)))
 }
 
-// NewHTTPClient returns a client that trusts the certificates of the cluster's nodes.
-func (c *Cluster) NewHTTPClient() (*http.Client, error) {
+// LoadRootCAs returns the CAs that verify the certificates of the cluster's nodes.
+func (c *Cluster) LoadRootCAs() (*x509.CertPool, error) {
 	authority, err := c.loadAuthority()
 	if err != nil {
 		return nil, err
 	}
-	roots, err := authority.LoadListenerRoots()
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}, err
+	return authority.LoadListenerRoots()
 }
 
 // EnableTLS restarts every process with the given certificate on the public listeners, and changes their URLs to https.

@@ -36,7 +36,7 @@ type Cluster struct {
 
 // Start returns a ready cluster. By default it has 3 nodes per region, runs a newly built binary,
 // and listens on free ports, or from $TEST_BASE_PORT.
-func Start(t *testing.T, options devcluster.Options) *Cluster {
+func Start(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
 	if options.Executable == "" {
 		options.Executable = filepath.Join(t.TempDir(), "coralreel")
@@ -63,7 +63,11 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 	if cluster.State, err = started.GetState(); err != nil {
 		t.Fatal(err)
 	}
-	if cluster.Client, err = client.New(client.Options{Endpoints: []string{cluster.Nodes[0].URL}, Token: cluster.Token}); err != nil {
+	roots, err := started.LoadRootCAs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cluster.Client, err = client.New(client.Options{Endpoints: []string{cluster.Nodes[0].URL}, Token: cluster.Token, RootCAs: roots}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Client.Close)
@@ -71,7 +75,7 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 }
 
 // UploadVideo stores content that depends only on sizeBytes.
-func (cluster *Cluster) UploadVideo(t *testing.T, sizeBytes int) (videoid.ID, []byte) {
+func (cluster *Cluster) UploadVideo(t testing.TB, sizeBytes int) (videoid.ID, []byte) {
 	t.Helper()
 	content := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte{byte(sizeBytes)}).Read(content) // It never fails.
@@ -87,7 +91,7 @@ func (cluster *Cluster) UploadVideo(t *testing.T, sizeBytes int) (videoid.ID, []
 }
 
 // CallAdmin sends a request to the first node's admin listener. An empty token sends no header.
-func (cluster *Cluster) CallAdmin(t *testing.T, method, path, token string, body io.Reader) (*http.Response, string) {
+func (cluster *Cluster) CallAdmin(t testing.TB, method, path, token string, body io.Reader) (*http.Response, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, cluster.Nodes[0].AdminURL+path, body)
 	if err != nil {
@@ -109,7 +113,7 @@ func (cluster *Cluster) CallAdmin(t *testing.T, method, path, token string, body
 }
 
 // WaitUntil repeats check until it returns nil, and fails the test with its error after a minute.
-func WaitUntil(t *testing.T, check func() error) {
+func WaitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
 		err := check()
