@@ -9,6 +9,8 @@ const (
 	// SlowResponseDelay is the age at which a request is hedged although its source is working on it. It is the latency
 	// target of a cold read: a shorter delay would duplicate cold reads that make normal progress.
 	SlowResponseDelay = 200 * time.Millisecond
+	// maxSilenceDelay leaves a request to a hung source time for its hedge, however slow the typical source is.
+	maxSilenceDelay = time.Second
 	// interimMargin, plus the typical latency, is the time after which a working source sends an interim response.
 	interimMargin = 4 * time.Millisecond
 	// lostHedgeUseCount is the charge for a hedge that did not answer first. If all lose, 1% of the requests are hedged.
@@ -63,7 +65,7 @@ func (model *Model) getSilenceDelay() time.Duration {
 	if model.GetTypicalLatency() == 0 {
 		return SlowResponseDelay
 	}
-	return model.getLateLimit()
+	return min(model.getLateLimit(), maxSilenceDelay)
 }
 
 // CheckHedge takes a request that has no final response yet. It returns the index of the source that must get the hedge

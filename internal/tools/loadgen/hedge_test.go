@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
@@ -37,21 +36,21 @@ func TestOnlyTheStandardClientAsksForInterimResponsesAndMarksHedges(t *testing.T
 	}
 }
 
-// The node answers every request, so only its latency shows that it is slow.
-func TestSlowNodeGetsFewReads(t *testing.T) {
-	f := newSmallFixture(t)
-	var slowReadCount atomic.Int64
-	f.Nodes[0].Intercept(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path != "/metrics" && request.URL.Path != "/healthz" {
-			slowReadCount.Add(1)
-			time.Sleep(time.Second)
+// The reads are sequential, so the result does not depend on the speed of this machine.
+func TestSilentNodeGetsFewReads(t *testing.T) {
+	const videoCount = 90
+	f := newFixture(t, loadgen.SizeSmall, loadgen.LibraryShape{ColdCount: videoCount}, "east")
+	var silentReadCount atomic.Int64
+	f.Nodes[0].Intercept(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+		if request.URL.Path != "/healthz" {
+			silentReadCount.Add(1)
 		}
-		next.ServeHTTP(w, request)
+		<-request.Context().Done()
 	})
-	options := f.getOptions(loadgen.PatternHot, 200)
-	options.Workload.Duration = 3 * time.Second
-	if result := runWorkload(t, options); len(result.Failures) > 0 || uint64(slowReadCount.Load()) > result.Summary.ReadCount/5 {
-		t.Errorf("slowReadCount=%d, expected clearly less than a third; report:\n%s", slowReadCount.Load(), loadgen.FormatReport(result))
+	f.Concurrency = 1
+	verification, err := f.VerifyVideos(t.Context(), wholeJob)
+	if err != nil || verification.VerifiedCount != videoCount || silentReadCount.Load() > videoCount/5 {
+		t.Errorf("silentReadCount=%d, expected clearly less than a third: verification=%+v err=%v", silentReadCount.Load(), verification, err)
 	}
 }
 
