@@ -157,3 +157,16 @@ func (disks *diskArray) evictSegments() {
 		}
 	}
 }
+
+// sumSegmentBytes returns the allocated bytes of the segments on the capacity disks.
+func (disks *diskArray) sumSegmentBytes() (totalBytes float64, err error) {
+	for _, volume := range disks.volumes {
+		paths, _ := filepath.Glob(filepath.Join(volume, "*.segment"))
+		for _, path := range paths {
+			var status unix.Stat_t
+			err = errors.Join(err, unix.Stat(path, &status))
+			totalBytes += float64(status.Blocks * 512)
+		}
+	}
+	return totalBytes, err
+}

@@ -30,6 +30,7 @@ type scenario func(ctx context.Context, c *cluster) (table, error)
 var scenarios = map[string]scenario{
 	"views": measureViews, "scrub": measureScrub, "disk": measureFailedDisk, "replacement": measureReplacement,
 	"machine": measureLostMachine, "region": measureLostRegion,
+	"feed": measureFeed, "starts": measureStarts, "slow-viewers": measureSlowViewers,
 }
 
 type options struct {

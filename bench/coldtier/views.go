@@ -22,8 +22,8 @@ var errRefused = errors.New("status=503")
 var viewClient = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 type viewResult struct {
-	firstChunkLatency time.Duration
-	err               error
+	firstChunkLatency, duration time.Duration
+	err                         error
 }
 
 // viewer reads video from the node with the given URL.
@@ -93,17 +93,25 @@ func (c *cluster) sendViews(ctx context.Context, view viewer) (results []viewRes
 	return results, err
 }
 
-func addViewRows(rows *table, results []viewResult) {
-	var milliseconds []float64
-	var refusedCount int
+// listFirstChunkMilliseconds returns those of the successful views, in ascending order.
+func listFirstChunkMilliseconds(results []viewResult) (milliseconds []float64) {
 	for _, result := range results {
 		if result.err == nil {
 			milliseconds = append(milliseconds, 1000*result.firstChunkLatency.Seconds())
-		} else if errors.Is(result.err, errRefused) {
-			refusedCount++
 		}
 	}
 	slices.Sort(milliseconds)
+	return milliseconds
+}
+
+func addViewRows(rows *table, results []viewResult) {
+	milliseconds := listFirstChunkMilliseconds(results)
+	var refusedCount int
+	for _, result := range results {
+		if errors.Is(result.err, errRefused) {
+			refusedCount++
+		}
+	}
 	rows.addRow("views: all; refused; failed", "%d; %d; %d", len(results), refusedCount, len(results)-len(milliseconds)-refusedCount)
 	rows.addRow("first chunk: p50; p90; p99 (ms)", "%.0f; %.0f; %.0f", getQuantile(milliseconds, 0.5), getQuantile(milliseconds, 0.9), getQuantile(milliseconds, 0.99))
 }
