@@ -216,6 +216,25 @@ func (table *Table) StartReadAhead(loop *eventloop.Loop, goal *fetch.Goal) {
 	started.runTask(loop, (*startTask)(started))
 }
 
+// CancelReadAhead ends a video's running flights that have no waiter and no chunk from first up to end. It runs on loop.
+func (table *Table) CancelReadAhead(loop *eventloop.Loop, id videoid.ID, first, end int) {
+	var canceled []*flight
+	table.mutex.Lock()
+	for other := table.flights[id]; other != nil; other = other.next {
+		chunkRange := other.getRange()
+		if !other.isFinished && len(other.waiters) == 0 && (chunkRange.GetEnd() <= first || chunkRange.First >= end) {
+			canceled = append(canceled, other)
+		}
+	}
+	for _, other := range canceled {
+		table.removeFlightLocked(other)
+	}
+	table.mutex.Unlock()
+	for _, other := range canceled {
+		other.runTask(loop, (*cancelTask)(other))
+	}
+}
+
 // HasChunk reports whether a flight covers a chunk, without counting as its use.
 func (table *Table) HasChunk(id videoid.ID, index int) bool {
 	table.mutex.Lock()

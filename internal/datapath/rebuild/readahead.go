@@ -12,47 +12,93 @@ import (
 )
 
 const (
-	// The resolver fetches between minLookaheadChunks and maxLookaheadChunks ahead of a view, rounded up to a
-	// range. The maximum lets it move 12 MiB per cross-region round trip.
-	minLookaheadChunks = 4
+	// sliceChunks is 1 MiB: what a gateway asks for at once, a CDN's slice, and the longest prefetch of a player.
+	sliceChunks = 4
+	// maxShortRequestChunks is the longest request of a client that is fetched at once, before its rate is known.
+	maxShortRequestChunks = 2 * sliceChunks
+	// maxLookaheadChunks, rounded up to a range, lets the resolver move 12 MiB per cross-region round trip.
 	maxLookaheadChunks = 5 * wire.MaxRangeChunks / 2
 	// lookaheadTime is how long the lookahead lasts at the view's own rate.
 	lookaheadTime = time.Second
-	// maxPrefetchChunks is the most that a player reads of a video which it may never show.
-	maxPrefetchChunks = 4
+	// maxLookaheadFactor bounds the lookahead by the chunks that a view has taken, so an abandoned one wastes little.
+	maxLookaheadFactor = 4
+	// maxViewCount is the number of positions in one video that get read-ahead. Further viewers find its chunks cached.
+	maxViewCount = 4
 )
 
-// viewProgress is how far the readers of one video have come, whichever gateways they use.
+// viewProgress is how far one view has come since its start or its last seek, whichever gateways it uses.
 type viewProgress struct {
 	startedAt  time.Time
 	firstChunk int
-	requestEnd int // The end of the chunks that clients have asked for; 0 before the first request.
+	lastFirst  int // The first chunk of the latest range.
+	requestEnd int // The end of the chunks that the client has asked for; 0 before the first request.
+	fetchEnd   int
 	// isSliced says that one request of a client has continued another, so further ones are likely.
 	isSliced bool
 }
 
-// addRequest returns the end of the chunks that should be fetched by now.
-func (progress *viewProgress) addRequest(request *wire.ReadChunksRequest, now time.Time) (fetchEnd int) {
-	first, end := request.Range.First, request.Range.GetEnd()
-	limit := min(end+max(request.FollowingChunks, 0), request.Range.ID.GetChunkCount())
-	if progress.requestEnd == 0 || first < progress.firstChunk || first > progress.requestEnd {
-		*progress = viewProgress{startedAt: now, firstChunk: first}
+// viewSet has the views of one video, the most recently active first.
+type viewSet [maxViewCount]viewProgress
+
+// addRequest passes request to the view that it continues, or else to a new one. It returns the end of the chunks that
+// should be fetched by now.
+func (views *viewSet) addRequest(request *wire.ReadChunksRequest, now time.Time) (fetchEnd int, isNewView bool) {
+	first := request.Range.First
+	index := -1
+	for other := range views { // Of several, the nearest one behind the request.
+		view := &views[other]
+		if view.requestEnd > 0 && view.lastFirst <= first && first <= view.fetchEnd && (index < 0 || view.lastFirst > views[index].lastFirst) {
+			index = other
+		}
 	}
-	takenCount := first - progress.firstChunk
-	progress.isSliced = progress.isSliced || limit > progress.requestEnd && takenCount >= maxPrefetchChunks
-	progress.requestEnd = max(progress.requestEnd, limit)
-	if progress.isSliced {
-		limit = request.Range.ID.GetChunkCount()
+	if isNewView = index < 0; isNewView {
+		index = len(views) - 1
+		views[index] = viewProgress{startedAt: now, firstChunk: first}
 	}
-	return max(min(getRangeEnd(end+computeLookahead(takenCount, now.Sub(progress.startedAt))-1), limit), end)
+	selected := views[index]
+	fetchEnd = selected.addRequest(request, now)
+	copy(views[1:], views[:index])
+	views[0] = selected
+	return fetchEnd, isNewView
 }
 
-// computeLookahead returns how many chunks to fetch ahead of a view that has taken takenCount chunks in
-// elapsed. That rate is the slower of the client and the view's share of the link. The lookahead also
-// grows with takenCount, so an abandoned view wastes little.
+func (progress *viewProgress) addRequest(request *wire.ReadChunksRequest, now time.Time) (fetchEnd int) {
+	first, end, chunkCount := request.Range.First, request.Range.GetEnd(), request.Range.ID.GetChunkCount()
+	limit := min(end+max(request.FollowingChunks, 0), chunkCount)
+	takenCount := first - progress.firstChunk
+	progress.isSliced = progress.isSliced || limit > progress.requestEnd && takenCount >= sliceChunks
+	progress.requestEnd = max(progress.requestEnd, limit)
+	progress.lastFirst = first
+
+	lookahead := computeLookahead(takenCount, now.Sub(progress.startedAt))
+	fetchEnd = max((end+lookahead)/sliceChunks*sliceChunks, end)
+	switch {
+	case lookahead >= wire.MaxRangeChunks: // Long ranges take fewer messages.
+		fetchEnd = getRangeEnd(end + lookahead - 1)
+	case progress.isSliced: // The client has no socket buffer that would hide the round trip of its next slice.
+		fetchEnd = max(fetchEnd, min(limit, end+sliceChunks)+sliceChunks)
+	case limit-first <= maxShortRequestChunks:
+		fetchEnd = limit
+	case request.Range.Count == 1 && takenCount == 0: // A socket buffer takes this chunk, so the next range follows at once.
+		fetchEnd = (end/sliceChunks + 1) * sliceChunks
+	}
+	if progress.isSliced {
+		limit = chunkCount
+	}
+	fetchEnd = min(fetchEnd, limit)
+	progress.fetchEnd = max(progress.fetchEnd, fetchEnd)
+	return fetchEnd
+}
+
+// computeLookahead returns how many chunks to fetch ahead of a view that has taken takenCount chunks in elapsed. That
+// rate is the slower of the client and the view's share of the link. The first chunks only fill a socket buffer, and
+// show no rate. A slow client needs no lookahead, because that buffer outlasts a round trip.
 func computeLookahead(takenCount int, elapsed time.Duration) int {
+	if takenCount < sliceChunks-1 {
+		return 0
+	}
 	byRate := int(time.Duration(takenCount) * lookaheadTime / max(elapsed, time.Millisecond))
-	return minLookaheadChunks + min(byRate, 2*takenCount, maxLookaheadChunks-minLookaheadChunks)
+	return min(byRate, maxLookaheadFactor*takenCount, maxLookaheadChunks)
 }
 
 // getRangeEnd returns the end of the largest range that the resolver fetches for the chunk at index.
@@ -61,14 +107,19 @@ func getRangeEnd(index int) int { return (index/wire.MaxRangeChunks + 1) * wire.
 // planReadAhead returns the end of the chunks to fetch together with those of request. The flights for further ones
 // start in a later task, so that they reach the gate after the request's own.
 func (resolver *Resolver) planReadAhead(loop *eventloop.Loop, request *wire.ReadChunksRequest) (demandEnd int) {
-	id, now, fetchEnd := request.Range.ID, time.Now(), 0
-	resolver.views.update(id, now, func(progress viewProgress) viewProgress {
-		fetchEnd = progress.addRequest(request, now)
-		return progress
+	id, now := request.Range.ID, time.Now()
+	var fetchEnd int
+	var isNewView bool
+	resolver.views.update(id, now, func(views viewSet) viewSet {
+		fetchEnd, isNewView = views.addRequest(request, now)
+		return views
 	})
 	demandEnd = request.Range.GetEnd()
 	if fetch.IsLocalStart(request) { // The next request comes within milliseconds, unless the viewer has left.
 		return min(demandEnd+max(request.FollowingChunks, 0), resolver.getLocalChunkCount(id))
+	}
+	if isSeek := isNewView && request.Range.First > 0 && request.Priority == wire.PriorityNew; isSeek {
+		resolver.flights.CancelReadAhead(loop, id, request.Range.First, fetchEnd)
 	}
 	if request.Priority != wire.PriorityNew {
 		demandEnd = min(getRangeEnd(demandEnd-1), fetchEnd)
@@ -92,10 +143,15 @@ func (resolver *Resolver) getLocalChunkCount(id videoid.ID) int {
 func (resolver *Resolver) startReadAhead(loop *eventloop.Loop, goal fetch.Goal, first, end int) {
 	id := goal.Request.Range.ID
 	class := admission.GetClass(goal.Request.Priority, goal.Request.IsHot)
-	for ; first < end && resolver.Gate.HasRoom(class, 0); first = getRangeEnd(first) {
-		goal.Request.Range = wire.ChunkRange{ID: id, First: first, Count: min(getRangeEnd(first), end) - first}
-		if !resolver.Cache.Contains(id, first) {
-			resolver.flights.StartReadAhead(loop, &goal)
+	for ; first < end; first++ {
+		if resolver.flights.HasChunk(id, first) || resolver.Cache.Contains(id, first) {
+			continue
 		}
+		if !resolver.Gate.HasRoom(class, 0) {
+			return
+		}
+		goal.Request.Range = wire.ChunkRange{ID: id, First: first, Count: min(getRangeEnd(first), end) - first}
+		resolver.flights.StartReadAhead(loop, &goal)
+		first = goal.Request.Range.GetEnd() - 1
 	}
 }

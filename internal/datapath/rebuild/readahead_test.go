@@ -18,19 +18,24 @@ func TestViewProgress(t *testing.T) {
 	const chunkCount, fast = 180, time.Millisecond
 	id := videotest.NewSigner().Issue(videoid.Fields{SizeBytes: chunkCount * videoid.ChunkBytes})
 	for name, requests := range map[string][]request{
-		"a whole video":         {{0, 1, 179, 0, 16}, {1, 3, 176, fast, 16}, {8, 4, 168, fast, 32}, {40, 4, 136, fast, 96}},
-		"a player at 256 KiB/s": {{0, 1, 179, 0, 16}, {36, 4, 140, 36 * time.Second, 48}, {40, 4, 136, 40 * time.Second, 64}},
-		"its first eighth":      {{0, 1, 21, 0, 16}, {1, 3, 18, fast, 16}, {20, 2, 0, fast, 22}},
-		"a prefetch of 1 MiB":   {{0, 1, 0, 0, 1}, {0, 1, 3, fast, 4}, {1, 3, 0, fast, 4}},
-		"slices of 1 MiB":       {{0, 1, 3, 0, 4}, {1, 3, 0, fast, 4}, {4, 4, 0, fast, 32}, {8, 4, 0, fast, 32}, {12, 4, 0, fast, 48}},
-		"a seek in slices":      {{0, 1, 3, 0, 4}, {100, 4, 0, fast, 104}, {104, 4, 0, fast, 128}, {20, 4, 0, fast, 24}},
-		"an invalid hint":       {{4, 4, -9, 0, 8}, {176, 4, 1 << 40, fast, 180}},
+		"a whole video":           {{0, 1, 179, 0, 4}, {1, 3, 176, fast, 4}, {4, 4, 172, 100 * fast, 32}, {8, 4, 168, 200 * fast, 48}, {40, 4, 136, 300 * fast, 96}},
+		"a player at 256 KiB/s":   {{0, 1, 179, 0, 4}, {1, 3, 176, fast, 4}, {4, 4, 172, 2500 * fast, 8}, {8, 4, 168, 6500 * fast, 12}},
+		"a player at 2 MiB/s":     {{0, 1, 179, 0, 4}, {1, 3, 176, fast, 4}, {4, 4, 172, 400 * fast, 16}, {8, 4, 168, 900 * fast, 20}},
+		"its first eighth":        {{0, 1, 21, 0, 4}, {1, 3, 18, fast, 4}, {4, 4, 14, fast, 22}, {20, 2, 0, fast, 22}},
+		"a prefetch of 1 MiB":     {{0, 1, 0, 0, 1}, {0, 1, 3, fast, 4}, {1, 3, 0, fast, 4}},
+		"slices of 1 MiB":         {{0, 1, 3, 0, 4}, {1, 3, 0, fast, 4}, {4, 4, 0, fast, 32}, {8, 4, 0, fast, 48}, {12, 4, 0, fast, 64}},
+		"slow slices":             {{0, 1, 3, 0, 4}, {1, 3, 0, fast, 4}, {4, 4, 0, 3 * time.Second, 12}, {8, 4, 0, 6 * time.Second, 16}},
+		"slices after a prefetch": {{1, 3, 1, 0, 5}, {4, 1, 0, 100 * fast, 5}, {5, 3, 1, 100 * fast, 32}},
+		"a seek in slices":        {{0, 1, 3, 0, 4}, {100, 4, 0, fast, 104}, {104, 4, 0, fast, 128}, {20, 4, 0, fast, 24}},
+		"seeks to the end":        {{0, 1, 179, 0, 4}, {101, 1, 78, fast, 104}, {102, 2, 76, fast, 104}, {23, 1, 156, fast, 28}},
+		"two viewers":             {{0, 4, 176, 0, 4}, {100, 4, 76, 0, 104}, {4, 4, 172, fast, 32}, {104, 4, 72, fast, 128}},
+		"an invalid hint":         {{4, 4, -9, 0, 8}, {176, 4, 1 << 40, fast, 180}},
 	} {
-		var progress viewProgress
+		var views viewSet
 		for _, next := range requests {
 			sent := wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id, First: next.first, Count: next.count}}
 			sent.FollowingChunks = next.followingChunks
-			if actualEnd := progress.addRequest(&sent, time.Unix(0, 0).Add(next.elapsed)); actualEnd != next.expectedEnd {
+			if actualEnd, _ := views.addRequest(&sent, time.Unix(0, 0).Add(next.elapsed)); actualEnd != next.expectedEnd {
 				t.Errorf("%s: request=%+v actualEnd=%d", name, next, actualEnd)
 			}
 		}

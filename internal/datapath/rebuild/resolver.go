@@ -65,7 +65,7 @@ type Resolver struct {
 	buffers       buffer.Pool
 	trees         *fanOutTable
 	assignments   recentTable[assignment]
-	views         recentTable[viewProgress]
+	views         recentTable[viewSet]
 	rebuiltVideos recentTable[bool]
 	refusals      recentTable[health.DecayingCounter]
 
