@@ -34,7 +34,7 @@ type Backend interface {
 	CheckVideo(ctx context.Context, id videoid.ID) error
 	// VerifyVideo is CheckVideo, and also fails unless the disks deliver every byte of the video.
 	VerifyVideo(ctx context.Context, id videoid.ID) error
-	// RecordRead is called with the offsets of the bytes sent of each range, when that ends. It is cheap.
+	// RecordRead is called with the offsets of the bytes that a viewer has read of a range, when that ends. It is cheap.
 	RecordRead(id videoid.ID, start, end int64)
 	// Upload reads body to io.EOF and returns once the video is durable.
 	// Any other error of body publishes nothing and is returned wrapped.

@@ -24,6 +24,7 @@ import (
 	"github.com/coralreel/coralreel/internal/api/gateway/accesslog"
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/heat"
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
@@ -102,6 +103,7 @@ type Server struct {
 	routeTable  routeTableCache
 	slowReads   slowReadLog
 	refusal     encodedRefusal
+	views       heat.ViewTable
 	// These start as the fields of Options.
 	caching        atomic.Pointer[cachePolicy]
 	maxUploadBytes atomic.Int64
