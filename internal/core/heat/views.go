@@ -1,6 +1,7 @@
 package heat
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 	viewTimeout = time.Minute
 	// viewSlotCount bounds a ViewTable to 48 KiB. A collision ends a view early.
 	viewSlotCount = 1024
+	// partCount is the resolution with which a view remembers its counted bytes.
+	partCount = 64
 )
 
 // Transfer is what a gateway has sent of one range.
@@ -36,36 +39,61 @@ func (transfer Transfer) estimateReadEnd() int64 {
 
 // ViewTable decides which bytes of a transfer count as heat. The zero value is ready, and is safe for concurrent use.
 //
-// Players request the whole rest of a video, disconnect, and request the rest again from a later offset. So a request for
-// the rest that starts within what the video's previous one has sent continues that view, and counts only the bytes that
-// are not counted yet. Slices with an end count whole, because those of concurrent viewers overlap.
+// Players request the whole rest of a video, disconnect, and request the rest again from another offset. So such a request
+// that starts neither at 0 nor where the video's latest view did continues that view, and counts only the parts that are
+// not counted yet. Slices with an end count whole, because those of concurrent viewers overlap.
 type ViewTable struct {
 	mutex sync.Mutex
 	views [viewSlotCount]view
 }
 
 type view struct {
-	key                        uint64
-	start, countedEnd, sentEnd int64
-	expiresAt                  int64 // In Unix nanoseconds.
+	key          uint64
+	start        int64
+	countedParts uint64 // One bit for each of the video's partCount equal parts.
+	// The bytes that the latest transfer has sent. A request that starts among them shows that those before it were read.
+	lastStart, lastSentEnd int64
+	expiresAt              int64 // In Unix nanoseconds.
 }
 
-// CountTransfer returns the bytes of the video with key that transfer adds to its heat.
-func (table *ViewTable) CountTransfer(key uint64, videoBytes int64, transfer Transfer) (start, end int64) {
-	end = transfer.estimateReadEnd()
-	if videoBytes <= minCountedBytes || transfer.RequestedEnd != videoBytes {
-		return transfer.Start, end
+// selectParts returns the parts whose midpoints lie from start up to end.
+func selectParts(videoBytes, start, end int64) uint64 {
+	countPartsBefore := func(offset int64) int64 { return (offset*partCount + videoBytes/2) / videoBytes }
+	return uint64(1)<<countPartsBefore(end) - uint64(1)<<countPartsBefore(start)
+}
+
+// CountTransfer calls countRange for the bytes that transfer adds to the heat of the video with key.
+func (table *ViewTable) CountTransfer(key uint64, videoBytes int64, transfer Transfer, countRange func(start, end int64)) {
+	isContinued, newParts := false, uint64(0)
+	if videoBytes > minCountedBytes && transfer.RequestedEnd == videoBytes {
+		newParts, isContinued = table.addToView(key, videoBytes, transfer)
 	}
+	if !isContinued {
+		countRange(transfer.Start, transfer.estimateReadEnd())
+		return
+	}
+	for newParts != 0 {
+		first := bits.TrailingZeros64(newParts)
+		end := first + bits.TrailingZeros64(^(newParts >> first))
+		countRange(int64(first)*videoBytes/partCount, int64(end)*videoBytes/partCount)
+		newParts &^= uint64(1)<<end - 1
+	}
+}
+
+func (table *ViewTable) addToView(key uint64, videoBytes int64, transfer Transfer) (newParts uint64, isContinued bool) {
 	now := time.Now().UnixNano()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	current := &table.views[key%viewSlotCount]
-	if current.key != key || now >= current.expiresAt || transfer.Start <= current.start || transfer.Start > current.sentEnd {
-		*current = view{key: key, start: transfer.Start, countedEnd: transfer.Start}
+	isContinued = current.key == key && now < current.expiresAt && transfer.Start != 0 && transfer.Start != current.start
+	readStart := transfer.Start
+	if !isContinued {
+		*current = view{key: key, start: transfer.Start}
+	} else if transfer.Start <= current.lastSentEnd {
+		readStart = min(readStart, current.lastStart)
 	}
-	start = current.countedEnd
-	current.countedEnd = max(start, end)
-	current.sentEnd = max(current.sentEnd, transfer.SentEnd)
-	current.expiresAt = now + int64(viewTimeout)
-	return start, current.countedEnd
+	newParts = selectParts(videoBytes, readStart, transfer.estimateReadEnd()) &^ current.countedParts
+	current.countedParts |= newParts
+	current.lastStart, current.lastSentEnd, current.expiresAt = transfer.Start, transfer.SentEnd, now+int64(viewTimeout)
+	return newParts, isContinued
 }

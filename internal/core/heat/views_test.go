@@ -21,18 +21,21 @@ func TestViewTableCountsEachReadByteOnce(t *testing.T) {
 		"a slow viewer who leaves":    {[]Transfer{{0, 3 * mib, videoBytes, 10 * time.Second}}, 0, 3 * mib},
 		"a fast download that is cut": {[]Transfer{{0, 12 * mib, videoBytes, 0}}, 0, 4 * mib},
 		"a fragmented MP4": {[]Transfer{
-			{0, 6 * mib, videoBytes, 0}, {4 * mib, 10 * mib, videoBytes, 0}, {2 * mib, 7 * mib, videoBytes, 0},
+			{0, 6 * mib, videoBytes, 0}, {4 * mib, 7 * mib, videoBytes, 0}, {2 * mib, 10 * mib, videoBytes, 0},
 			{10 * mib, videoBytes, videoBytes, 0}, lastSlice,
 		}, time.Second, videoBytes},
 		"a seek over unsent bytes": {[]Transfer{{0, 2 * mib, videoBytes, 0}, lastSlice}, 0, mib + 256<<10},
-		"a later view":             {[]Transfer{whole, lastSlice}, viewTimeout, videoBytes + mib},
+		"an index at the end":      {[]Transfer{{0, 2 * mib, videoBytes, 0}, lastSlice, {48, videoBytes, videoBytes, 0}}, 0, videoBytes},
+		"a scan and then a view": {[]Transfer{
+			{0, mib, videoBytes, 0}, {4 * mib, 5 * mib, videoBytes, 0}, lastSlice, {1200, videoBytes, videoBytes, 0},
+		}, 0, videoBytes},
+		"a later view": {[]Transfer{whole, lastSlice}, viewTimeout, videoBytes + mib},
 	} {
 		var table ViewTable
 		var actualBytes int64
 		synctest.Test(t, func(*testing.T) {
 			for _, transfer := range testCase.transfers {
-				start, end := table.CountTransfer(7, videoBytes, transfer)
-				actualBytes += end - start
+				table.CountTransfer(7, videoBytes, transfer, func(start, end int64) { actualBytes += end - start })
 				time.Sleep(testCase.interval)
 			}
 		})

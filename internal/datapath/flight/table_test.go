@@ -223,3 +223,29 @@ func TestFlightThatSpansAPurgeIsNeitherJoinedNorRetainedNorCached(t *testing.T) 
 		}
 	}
 }
+
+func TestCancelReadAheadKeepsFlightsThatAreNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTestTable(t, videoChunkCount, time.Second)
+		loop := table.options.Loops.SelectLoop()
+		for first := 0; first < 16; first += 4 {
+			loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { table.StartReadAhead(loop, createGoal(1, first, 4)) }))
+		}
+		time.Sleep(time.Millisecond)
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			if _, err := table.collectRange(t.Context(), createGoal(1, 4, 4)); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(time.Millisecond)
+		id := createGoal(1, 0, 1).Request.Range.ID
+		loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { table.CancelReadAhead(loop, id, 11, 12) }))
+		readers.Wait()
+		for index, isNeeded := range []bool{false, true, true, false} {
+			if table.fetches[index].isCanceled == isNeeded || table.HasChunk(id, 4*index) != isNeeded {
+				t.Errorf("firstChunk=%d: isCanceled=%t isNeeded=%t", 4*index, table.fetches[index].isCanceled, isNeeded)
+			}
+		}
+	})
+}

@@ -14,8 +14,8 @@ import (
 const (
 	// sliceChunks is 1 MiB: what a gateway asks for at once, a CDN's slice, and the longest prefetch of a player.
 	sliceChunks = 4
-	// maxShortRequestChunks is the longest request of a client that is fetched at once, before its rate is known.
-	maxShortRequestChunks = 2 * sliceChunks
+	// maxShortVideoChunks is the longest rest of a view that is fetched at once, whatever its rate.
+	maxShortVideoChunks = 2 * sliceChunks
 	// maxLookaheadChunks, rounded up to a range, lets the resolver move 12 MiB per cross-region round trip.
 	maxLookaheadChunks = 5 * wire.MaxRangeChunks / 2
 	// lookaheadTime is how long the lookahead lasts at the view's own rate.
@@ -70,6 +70,8 @@ func (progress *viewProgress) addRequest(request *wire.ReadChunksRequest, now ti
 	progress.requestEnd = max(progress.requestEnd, limit)
 	progress.lastFirst = first
 
+	// A client that names an end, or starts near the end of the video, probably reads its whole range.
+	isSelectedRange := limit < chunkCount || progress.firstChunk >= sliceChunks
 	lookahead := computeLookahead(takenCount, now.Sub(progress.startedAt))
 	fetchEnd = max((end+lookahead)/sliceChunks*sliceChunks, end)
 	switch {
@@ -77,7 +79,7 @@ func (progress *viewProgress) addRequest(request *wire.ReadChunksRequest, now ti
 		fetchEnd = getRangeEnd(end + lookahead - 1)
 	case progress.isSliced: // The client has no socket buffer that would hide the round trip of its next slice.
 		fetchEnd = max(fetchEnd, min(limit, end+sliceChunks)+sliceChunks)
-	case limit-first <= maxShortRequestChunks:
+	case limit-first <= maxShortVideoChunks, isSelectedRange && limit-first <= wire.MaxRangeChunks:
 		fetchEnd = limit
 	case request.Range.Count == 1 && takenCount == 0: // A socket buffer takes this chunk, so the next range follows at once.
 		fetchEnd = (end/sliceChunks + 1) * sliceChunks

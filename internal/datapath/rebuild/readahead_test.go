@@ -28,6 +28,7 @@ func TestViewProgress(t *testing.T) {
 		"slices after a prefetch": {{1, 3, 1, 0, 5}, {4, 1, 0, 100 * fast, 5}, {5, 3, 1, 100 * fast, 32}},
 		"a seek in slices":        {{0, 1, 3, 0, 4}, {100, 4, 0, fast, 104}, {104, 4, 0, fast, 128}, {20, 4, 0, fast, 24}},
 		"seeks to the end":        {{0, 1, 179, 0, 4}, {101, 1, 78, fast, 104}, {102, 2, 76, fast, 104}, {23, 1, 156, fast, 28}},
+		"a range of 4 MiB":        {{20, 1, 15, 0, 36}, {164, 1, 15, 0, 180}},
 		"two viewers":             {{0, 4, 176, 0, 4}, {100, 4, 76, 0, 104}, {4, 4, 172, fast, 32}, {104, 4, 72, fast, 128}},
 		"an invalid hint":         {{4, 4, -9, 0, 8}, {176, 4, 1 << 40, fast, 180}},
 	} {
