@@ -56,7 +56,7 @@ func runDelete(command *cobra.Command, flags *clientFlags, arguments []string, c
 	if concurrency < 1 || concurrency > maxDeleteConcurrency {
 		return newUsageError("--concurrency=%d must be from 1 to %d", concurrency, maxDeleteConcurrency)
 	}
-	ids, err := collectVideoIDs(arguments, command.InOrStdin())
+	ids, err := collectVideoIDs(arguments, command.InOrStdin(), "stdin has no ID, so nothing was deleted")
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func refuseS3Videos(ids []string) error {
 }
 
 // collectVideoIDs returns the IDs in arguments, in which "-" stands for the lines of input.
-func collectVideoIDs(arguments []string, input io.Reader) (ids []string, err error) {
+func collectVideoIDs(arguments []string, input io.Reader, emptyMessage string) (ids []string, err error) {
 	for _, argument := range arguments {
 		if argument == "-" {
 			ids, err = appendInputIDs(ids, input)
@@ -117,7 +117,7 @@ func collectVideoIDs(arguments []string, input io.Reader) (ids []string, err err
 		}
 	}
 	if len(ids) == 0 {
-		return nil, newUsageError("stdin has no ID, so nothing was deleted")
+		return nil, newUsageError("%s", emptyMessage)
 	}
 	return ids, nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
@@ -51,6 +52,15 @@ func TestReadsAreSteeredToHolders(t *testing.T) {
 				})
 			}
 		}
+	})
+	c.runStep("the command prints one line per video", func(c cluster) {
+		foreign := videoid.NewSigner([]byte("other cluster")).Issue(videoid.Fields{SizeBytes: 1}).String()
+		output, err := c.tryCommand("play-urls", "--region", "west", "--expires-in", "1h", videos[0].id, foreign, videos[1].id)
+		lines := strings.Split(output, "\n")
+		c.expect(err != nil && strings.Contains(err.Error(), "video 2 of 3") && len(lines) == 4 && lines[1] == "", "output=%q err=%v", output, err)
+		c.expect(strings.Count(lines[0], "/v1/private/") == 3 && strings.Count(lines[2], "/v1/private/") == 3, "output=%q", output)
+		_, err = c.tryCommand("play-urls", "--expires-in", "0s", videos[0].id)
+		c.expect(err != nil && strings.Contains(err.Error(), "from 1s to 7d"), "err=%v", err)
 	})
 	c.runStep("a failed node is avoided until it returns", func(c cluster) {
 		nodes := c.getNodes("east")
