@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/routing"
@@ -11,8 +12,6 @@ import (
 const (
 	// roundWeight is the weight of one round in a video's mean load, which so covers about 8 s.
 	roundWeight = 1.0 / 16
-	// A video is spread until each of its nodes gets this share of the mean load of a node from it.
-	maxNodeShare = 0.25
 	// A further node has to fetch and cache the video, so it must get at least this much of it.
 	minNodeViewsPerSecond = 0.5
 	minNodeBytesPerSecond = 2 << 20
@@ -39,7 +38,7 @@ func (state *popularity) addRound(samples []wire.LoadSample, nodeCount int) {
 	for _, sample := range samples {
 		roundTotal += float64(sample.BytesPerSecond)
 	}
-	// A sudden load counts by half at once, which maxNodeShare allows for.
+	// A sudden load counts by half at once, which getMaxNodeShare allows for.
 	state.totalBytesPerSecond = max(state.totalBytesPerSecond*(1-roundWeight)+roundTotal*roundWeight, roundTotal/2)
 	previous := make(map[uint64]int, len(state.estimates))
 	for index := range state.estimates {
@@ -65,10 +64,14 @@ func (state *popularity) addRound(samples []wire.LoadSample, nodeCount int) {
 	state.estimates = state.estimates[:min(len(state.estimates), maxEstimateCount)]
 }
 
+// getMaxNodeShare returns the most of a node's mean load that one video may give it. Videos overlap at random, so the excess
+// of the busiest node grows with this share, and with the logarithm of nodeCount.
+func getMaxNodeShare(nodeCount int) float64 { return 1 / (1 + math.Log(float64(nodeCount))) }
+
 // listPopularVideos returns the videos that need more than their preferred holder, in a region of nodeCount nodes
 // that have cacheBytes each.
 func (state *popularity) listPopularVideos(nodeCount int, cacheBytes int64) (videos []wire.PopularVideo) {
-	nodeLoadLimit := max(maxNodeShare*state.totalBytesPerSecond/float64(nodeCount), minNodeBytesPerSecond)
+	nodeLoadLimit := max(getMaxNodeShare(nodeCount)*state.totalBytesPerSecond/float64(nodeCount), minNodeBytesPerSecond)
 	minSharedViewsPerSecond := max(minSharedNodeViewsPerSecond*float64(nodeCount)/routing.HomeNodeCount, 1)
 	freeSharedBytes := int64(maxSharedCacheShare * routing.HomeNodeCount * float64(cacheBytes))
 	for _, estimate := range state.estimates {

@@ -127,6 +127,10 @@ func (service *Service) GetSpread(region int, id videoid.ID) routing.Spread {
 	if summary == nil {
 		return routing.Spread{}
 	}
+	return findSpread(&summary.RegionSummary, id)
+}
+
+func findSpread(summary *wire.RegionSummary, id videoid.ID) routing.Spread {
 	index, isPopular := slices.BinarySearchFunc(summary.Videos, id.GetHash(), func(video wire.PopularVideo, hash uint64) int {
 		return cmp.Compare(video.Hash, hash)
 	})
