@@ -130,6 +130,16 @@ distribute_credentials() {
 	for_each_host controller reload_credentials && for_each_host node reload_credentials
 }
 
+# distribute_public_certificate DIRECTORY copies fullchain.pem and privkey.pem to every node, which loads them by itself.
+# Unlike the other functions it continues after a failure, so that one dead machine cannot let the other certificates expire.
+distribute_public_certificate() {
+	local hosts
+	hosts=$(list_hosts node) || return
+	# xargs would stop at the status 255 of a failed ssh.
+	xargs -P 16 -I {} sh -c '"$@" || exit 1' sh rsync --copy-links --perms --chmod=F600 --owner --group --chown=coralreel:coralreel \
+		"${1:?}/fullchain.pem" "$1/privkey.pem" "root@[{}]:/etc/coralreel/tls/" <<<"$hosts"
+}
+
 # enable_tls node HOST restarts the node with its current configuration, and publishes its URLs from topology.toml.
 enable_tls() {
 	copy_configuration node "$2" &&

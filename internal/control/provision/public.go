@@ -13,7 +13,6 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 )
 
-// publicCertificateDirectory is also the mount point of a Secret of the type kubernetes.io/tls, which fixes the file names.
 const publicCertificateDirectory = "/etc/coralreel/tls"
 
 // Public is the table of a topology with which viewers read straight from the nodes.
@@ -48,9 +47,13 @@ func (p *plan) planPublicURL(process *processPlan, region, explicitURL, listenAd
 	if p.public == nil {
 		return explicitURL, nil
 	}
+	certificateName, keyName := "fullchain.pem", "privkey.pem" // as Certbot names them
+	if p.kubernetes != nil {
+		certificateName, keyName = "tls.crt", "tls.key" // as in a Secret of the type kubernetes.io/tls
+	}
 	process.listener.settings = config.Values{
-		"http.public_certificate_file": cmp.Or(strings.TrimSpace(p.public.CertificateFile), path.Join(publicCertificateDirectory, "tls.crt")),
-		"http.public_key_file":         cmp.Or(strings.TrimSpace(p.public.KeyFile), path.Join(publicCertificateDirectory, "tls.key")),
+		"http.public_certificate_file": cmp.Or(strings.TrimSpace(p.public.CertificateFile), path.Join(publicCertificateDirectory, certificateName)),
+		"http.public_key_file":         cmp.Or(strings.TrimSpace(p.public.KeyFile), path.Join(publicCertificateDirectory, keyName)),
 	}
 	for key := range process.listener.settings {
 		if _, isSet := process.settings[key]; isSet {

@@ -38,7 +38,7 @@ func TestPublicURLs(t *testing.T) {
 		settings, err := readSettings(filepath.Join(GetNodeDirectory(directory, urls[0].Name), ConfigFileName))
 		testsupport.RequireSuccess(t, err)
 		if urls[0].URL != testCase.expectedURL || strings.Contains(urls[0].AdminURL, "video") ||
-			settings["http.public_certificate_file"] != "/etc/coralreel/tls/tls.crt" || settings["http.tls_certificate_file"] != "credentials/listener.crt" {
+			settings["http.public_certificate_file"] != "/etc/coralreel/tls/fullchain.pem" || settings["http.tls_certificate_file"] != "credentials/listener.crt" {
 			t.Errorf("testCase=%q: urls=%+v settings=%v", testCase, urls[0], settings)
 		}
 	}
@@ -82,6 +82,10 @@ func TestManifestsExposeOnlyThePublicListener(t *testing.T) {
 				objectsJSON += string(object)
 			}
 			return objectsJSON
+		}
+		settings, err := readSettings(filepath.Join(GetNodeDirectory(directory, "east-0"), ConfigFileName))
+		if err != nil || settings["http.public_certificate_file"] != "/etc/coralreel/tls/tls.crt" || settings["http.public_key_file"] != "/etc/coralreel/tls/tls.key" {
+			t.Errorf("access=%q: settings=%v err=%v", access, settings, err)
 		}
 		objects := readObjects(GetNodeDirectory(directory, "east-0"))
 		for _, expectedText := range append(expectedTexts,
