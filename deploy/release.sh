@@ -24,10 +24,10 @@ list_link_targets() {
 	done | xargs --delimiter '\n' realpath --relative-to=.
 }
 
-# copy_documentation DIRECTORY copies the manual, the configurations, and every file to which those pages link.
+# copy_documentation DIRECTORY copies the manual, the configurations, the player, and every file to which those pages link.
 copy_documentation() {
 	{
-		git ls-files -- '*.md' docs deploy ':!deploy/debian' ':!deploy/release.sh'
+		git ls-files -- '*.md' docs deploy player/src player/example player/package.json ':!deploy/debian' ':!deploy/release.sh'
 		list_link_targets
 	} | sort --unique | xargs --delimiter '\n' cp --parents -t "$1"
 }
