@@ -30,6 +30,13 @@ func stageJournalReplica(store blobstore.Store, record blobstore.Record) error {
 	return staged.Commit(record.ID, nil)
 }
 
+var journalWriters = map[string]func(blobstore.Store, blobstore.Record) error{
+	"put": func(store blobstore.Store, record blobstore.Record) error {
+		return store.Put([]blobstore.Record{record})[0]
+	},
+	"staged": stageJournalReplica,
+}
+
 func TestS3JournalUsesHalfOfTheReserve(t *testing.T) {
 	const limitBytes, reserveBytes, segmentBytes = 16 << 20, 1 << 20, 20_000
 	for name, test := range map[string]struct {
@@ -78,12 +85,7 @@ func TestS3JournalIsAdmittedAfterFragmentsTookTheSpaceForDemotion(t *testing.T) 
 
 func TestS3JournalLeavesTheSpaceForDemotion(t *testing.T) {
 	const reserveBytes, segmentBytes = 1 << 20, 100_000 // A segment exceeds the fast volume's reserve.
-	for name, storeReplica := range map[string]func(blobstore.Store, blobstore.Record) error{
-		"put": func(store blobstore.Store, record blobstore.Record) error {
-			return store.Put([]blobstore.Record{record})[0]
-		},
-		"staged": stageJournalReplica,
-	} {
+	for name, storeReplica := range journalWriters {
 		t.Run(name, func(t *testing.T) {
 			harness := newMemoryHarness(t, func(options *blobstore.Options) {
 				options.FastLimitBytes, options.CapacityLimitBytes = 1<<20, 16*reserveBytes
@@ -107,12 +109,7 @@ func TestS3JournalLeavesTheSpaceForDemotion(t *testing.T) {
 // Fragments keep the deficit open, while the journal writes and deletes four times its share of the reserve.
 func TestDeletedS3JournalReturnsItsShareOfTheReserve(t *testing.T) {
 	const reserveBytes, segmentBytes = 1 << 20, 100_000 // A segment exceeds the fast volume's reserve.
-	for name, storeReplica := range map[string]func(blobstore.Store, blobstore.Record) error{
-		"put": func(store blobstore.Store, record blobstore.Record) error {
-			return store.Put([]blobstore.Record{record})[0]
-		},
-		"staged": stageJournalReplica,
-	} {
+	for name, storeReplica := range journalWriters {
 		t.Run(name, func(t *testing.T) {
 			harness := newMemoryHarness(t, func(options *blobstore.Options) {
 				options.FastLimitBytes, options.CapacityLimitBytes = 1<<20, 16*reserveBytes
