@@ -14,9 +14,14 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
-// hasCachestat reports whether the kernel has the system call without which every TryReadPayload fails.
-func hasCachestat() bool {
-	return errors.Is(unix.Cachestat(math.MaxInt32, &unix.CachestatRange{}, &unix.Cachestat_t{}, 0), unix.EBADF)
+// supportsTryRead is false if every TryReadPayload fails: without cachestat, and on overlayfs, which lacks RWF_NOWAIT.
+func supportsTryRead(t *testing.T) bool {
+	var status unix.Statfs_t
+	if err := unix.Statfs(t.TempDir(), &status); err != nil {
+		t.Fatal(err)
+	}
+	return status.Type != unix.OVERLAYFS_SUPER_MAGIC &&
+		errors.Is(unix.Cachestat(math.MaxInt32, &unix.CachestatRange{}, &unix.Cachestat_t{}, 0), unix.EBADF)
 }
 
 func (harness *harness) expectTryRead(record blobstore.Record, expectedIsRead bool) {
@@ -41,7 +46,7 @@ func TestTryReadPayloadReturnsOnlyWholeVerifiedPayloads(t *testing.T) {
 		harness.expectTryRead(record, false)
 		storetest.PutRecords(t, harness, record)
 		storetest.ExpectRecords(t, harness, record) // This opens the segment.
-		harness.expectTryRead(record, hasCachestat())
+		harness.expectTryRead(record, supportsTryRead(t))
 
 		shorter := record
 		shorter.Payload = record.Payload[:payloadBytes-1]
