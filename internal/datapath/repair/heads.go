@@ -139,7 +139,7 @@ func (repairer *Repairer) rewriteTrailers(
 	} else {
 		readyIDs = selectVideosWithLocalHeads(ctx, view, readyIDs)
 	}
-	if err := local.CheckVersion(ids[0], view.Epoch); err != nil {
+	if err := local.CheckSlotList(ids[0], view.Epoch); err != nil {
 		return 0, err
 	}
 	startedAt := time.Now()

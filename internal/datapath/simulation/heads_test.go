@@ -2,8 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,14 +66,16 @@ func (cluster *cluster) compareTrailerLocked(member *node, subject *video) (devi
 		!cluster.currentMap.AllowsFormat(clustermap.FormatVersion4) {
 		return ""
 	}
-	var expected []byte
 	width := cluster.currentMap.GetWidth(subject.id.GetGroup())
+	actual, err := readTrailer(member, subject, width, slot)
+	var expectedBytes int64
 	if chunkCount := cluster.headLayout.GetSlotChunkCount(subject.id, width, slot); chunkCount > 0 {
-		manifest, _ := videoid.ComputeManifest(subject.content)
-		expected = slices.Concat([]byte{2}, manifest, subject.content[:min(chunkCount*videoid.ChunkBytes, len(subject.content))])
+		// The ID stands for the content, which is unknown for an upload that was never acknowledged.
+		payload, _ := bytes.CutPrefix(actual, []byte{2})
+		expectedBytes, err = 1+head.GetPayloadBytes(subject.id, chunkCount), errors.Join(err, head.VerifyPayload(subject.id, payload))
 	}
-	if actual, err := readTrailer(member, subject, width, slot); err != nil || !bytes.Equal(actual, expected) {
-		return fmt.Sprintf("node=%s slot=%d has a wrong trailer: trailerBytes=%d expectedBytes=%d err=%v", member.name, slot, len(actual), len(expected), err)
+	if err != nil || int64(len(actual)) != expectedBytes {
+		return fmt.Sprintf("node=%s slot=%d has a wrong trailer: trailerBytes=%d expectedBytes=%d err=%v", member.name, slot, len(actual), expectedBytes, err)
 	}
 	return ""
 }
