@@ -61,7 +61,8 @@ type Options struct {
 	MaxAttempts int
 	// HedgeDelay is how long a read waits for response headers before it also
 	// asks a second endpoint. By default that is 200 ms, or 10 ms plus three typical
-	// latencies if the endpoint does not show that it is working on the read.
+	// latencies if the endpoint does not show that it is working on the read. If it
+	// is set, no endpoint that answers within it is avoided as slow.
 	HedgeDelay time.Duration
 	// StallTimeout starts another attempt if one transfers no byte for this long.
 	// Time spent waiting for the caller does not count, nor does the time in which

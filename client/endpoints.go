@@ -67,7 +67,7 @@ func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 		baseURLs = append(baseURLs, baseURL)
 	}
 	rand.Shuffle(len(baseURLs), func(a, b int) { baseURLs[a], baseURLs[b] = baseURLs[b], baseURLs[a] })
-	set, model := new(endpointSet), new(latency.Model)
+	set, model := new(endpointSet), &latency.Model{AcceptedLatency: c.options.HedgeDelay}
 	for index, machine := range latency.AssignMachines(baseURLs) {
 		e := c.newEndpoint(baseURLs[index], model, machine)
 		set.endpoints, set.Sources = append(set.endpoints, e), append(set.Sources, e.source)

@@ -55,6 +55,26 @@ func TestSlowSourceKeepsTheCubeOfItsShare(t *testing.T) {
 	}
 }
 
+func TestOneOutlierLeavesASourceItsShare(t *testing.T) {
+	for _, gap := range []time.Duration{0, time.Second, time.Minute} {
+		choice := newSeparateChoice(2)
+		choice.Sources[0].RecordLatency(time.Second, gap)
+		if counts := countSelections(choice, NoIndex, 1000, gap); counts[0] < counts[1]*2/3 {
+			t.Errorf("gap=%s counts=%v", gap, counts)
+		}
+	}
+}
+
+func TestSourceWithinTheAcceptedLatencyIsHealthy(t *testing.T) {
+	source := newSeparateChoice(2).Sources[0]
+	source.model.AcceptedLatency = 100 * millisecond
+	for mean, isHealthy := range map[time.Duration]bool{90 * millisecond: true, 110 * millisecond: false} {
+		if setMeanLatency(source, mean, 0); source.IsHealthy(0) != isHealthy {
+			t.Errorf("mean=%s, expected isHealthy=%t", mean, isHealthy)
+		}
+	}
+}
+
 func TestEstimateDecaysWithoutSamples(t *testing.T) {
 	source := newSeparateChoice(2).Sources[0]
 	setMeanLatency(source, 64*millisecond, 0)

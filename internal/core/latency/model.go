@@ -26,6 +26,9 @@ const (
 // Model is the state that the sources of one caller share. They should be equally fast when healthy, as the nodes of one region are.
 // The zero value is ready.
 type Model struct {
+	// AcceptedLatency is a mean latency up to which no source is slow. Set it before the first use.
+	AcceptedLatency time.Duration
+
 	typical                Median
 	sourceCount, openCount atomic.Int64
 	drawCount              atomic.Uint64
@@ -44,7 +47,7 @@ func GetLateLimit(typical time.Duration) time.Duration { return lateMargin + lat
 func (model *Model) getLateLimit() time.Duration { return GetLateLimit(model.GetTypicalLatency()) }
 
 func (model *Model) getSlowLimit() time.Duration {
-	return slowMargin + slowFactor*model.GetTypicalLatency()
+	return max(slowMargin+slowFactor*model.GetTypicalLatency(), min(model.AcceptedLatency, maxSample))
 }
 
 // Median tracks the median of a stream by moving a sixteenth toward each sample, so a few slow sources cannot hide by raising it.

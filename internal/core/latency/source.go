@@ -14,8 +14,10 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// halfLife is that of a mean without new samples, so a source that nobody asks is tried again.
 	halfLife = 2 * time.Second
-	// minSampleWeight is the weight of a sample that follows the previous one at once. The weight grows with the gap.
-	minSampleWeight = 1.0 / 8
+	// The weight of a sample grows with the time since the previous one, within these limits.
+	minSampleWeight, maxSampleWeight = 1.0 / 8, 1.0 / 3
+	// A sample counts as at most maxSampleFactor times the mean or the slow limit, so one outlier hardly makes a source slow.
+	maxSampleFactor = 3
 	// maxSample bounds the time for which one stall keeps requests away from a source that has recovered.
 	maxSample = time.Second
 
@@ -33,9 +35,10 @@ func (machine *Machine) computeDecay(now time.Duration) float64 {
 	return math.Exp2(-float64(machine.sampledAt.getAge(now, never)) / float64(halfLife))
 }
 
-func (machine *Machine) addSample(sample, now time.Duration) {
-	weight := max(1-machine.computeDecay(now), minSampleWeight)
-	machine.meanNanoseconds.Store(int64((1-weight)*float64(machine.meanNanoseconds.Load()) + weight*float64(min(sample, maxSample))))
+func (machine *Machine) addSample(sample, slowLimit, now time.Duration) {
+	mean, decay := float64(machine.meanNanoseconds.Load()), machine.computeDecay(now)
+	bounded := min(float64(min(sample, maxSample)), maxSampleFactor*max(mean*decay, float64(slowLimit)))
+	machine.meanNanoseconds.Store(int64(min(decay, 1-minSampleWeight)*mean + min(max(1-decay, minSampleWeight), maxSampleWeight)*bounded))
 	machine.sampledAt.setTime(now)
 }
 
@@ -121,9 +124,10 @@ func (source *Source) RecordLatency(latency, now time.Duration) {
 }
 
 func (source *Source) addSample(latency, now time.Duration) {
-	source.own.addSample(latency, now)
+	slowLimit := source.model.getSlowLimit()
+	source.own.addSample(latency, slowLimit, now)
 	if source.machine != &source.own {
-		source.machine.addSample(latency, now)
+		source.machine.addSample(latency, slowLimit, now)
 	}
 }
 
