@@ -1006,7 +1006,7 @@ components:
                   name: {type: string}
                   region: {type: string}
                   machine: {type: string}
-                  state: &state {type: string, enum: [active, draining, down, removed]}
+                  state: &state {type: string, enum: [joining, active, draining, down, removed]}
                   admin_url: {type: string}
                   reachable: {type: boolean}
                   cell: *count

@@ -36,7 +36,7 @@ It needs no controller, and has no effect on a copy that a peer knows to be old.
 			}
 			fmt.Fprintln(command.OutOrStdout(), "The nodes that answered count their copies as current.")
 			if len(confirmation.UnreachableNodes) > 0 {
-				fmt.Fprintf(command.OutOrStdout(), "No answer from %s.\n", formatNodeNames(confirmation.UnreachableNodes))
+				fmt.Fprintf(command.OutOrStdout(), "No confirmation from %s: they are unreachable, or their copies await a controller quorum.\n", formatNodeNames(confirmation.UnreachableNodes))
 			}
 			return nil
 		},

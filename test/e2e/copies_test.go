@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,7 +21,12 @@ func TestCopiedDirectories(t *testing.T) {
 		c.copyDirectory(directory+".original", directory)
 		names = append(names, node.Name)
 	}
-	c.runDev("restart", names...)
+	c.runDev("restart", append(slices.Clone(names), "east-controller-0", "central-controller-0", "west-controller-0")...)
+	c.waitUntil(func() error {
+		current := c.getStatus()
+		isUncommitted := func(node status.Node) bool { return node.IsUncommitted }
+		return checkCondition(!slices.ContainsFunc(current.Nodes, isUncommitted), "health=%+v", current.Health)
+	})
 	_, err := c.tryUpload(nodes[0], generateContent(300_000))
 	c.expect(err != nil, "holders that serve nothing acknowledged an upload")
 	health := c.getStatus().Health

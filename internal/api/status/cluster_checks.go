@@ -189,8 +189,8 @@ func detectDegradedVideos(cluster *Cluster) Finding {
 
 // explainDegradation returns the cause of degraded videos that has no finding of its own, or "".
 func explainDegradation(cluster *Cluster) string {
-	if cluster.MovingSlots > 0 {
-		return "Records are being copied for " + formatQuantity(cluster.MovingSlots, "moving slot") + "."
+	if movingCount := cluster.MovingSlots - cluster.joiningSlotCount; movingCount > 0 {
+		return "Records are being copied for " + formatQuantity(movingCount, "moving slot") + "."
 	}
 	hasFault := func(node Node) bool {
 		return !node.IsReachable || node.FailedVolumes > 0 || slices.ContainsFunc(node.Disks, func(disk Disk) bool { return disk.IsStalled })

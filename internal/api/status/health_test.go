@@ -230,6 +230,10 @@ func TestDiagnose(t *testing.T) {
 			"uncommitted disks", func(cluster *Cluster) { cluster.Nodes[0].IsUncommitted = true },
 			VerdictDegraded, "uncommitted_nodes", "count as lost", "controllers have a quorum",
 		},
+		{
+			"unstarted node", func(cluster *Cluster) { cluster.Nodes[0].IsReachable, cluster.Nodes[0].State = false, "joining" },
+			VerdictHealthy, "joining_nodes", "No video is degraded", "Start each added node",
+		},
 		{"routine work", func(cluster *Cluster) {
 			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
 		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},

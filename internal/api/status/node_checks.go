@@ -24,7 +24,9 @@ func listNodeChecks() (checks []check) {
 		{
 			"unreachable_nodes", "Unreachable", VerdictDegraded, "No answer from %s.",
 			"Check the machine and the network of each unreachable node, and start the node if it is stopped.",
-			func(node *Node) bool { return !node.IsReachable && node.State != clustermap.StateDown.String() },
+			func(node *Node) bool {
+				return !node.IsReachable && node.State != clustermap.StateDown.String() && node.State != clustermap.JoiningStateName
+			},
 		},
 		{"full_nodes", "Full", VerdictDegraded, "No disk has space for an upload on %s.", freeSpaceStep, isFull},
 		{
@@ -36,6 +38,11 @@ func listNodeChecks() (checks []check) {
 			"down_nodes", "Marked down", VerdictHealthy, "No answer from %s for longer than repair.delay.",
 			"Start, replace or remove each node that is marked down.",
 			func(node *Node) bool { return !node.IsReachable && node.State == clustermap.StateDown.String() },
+		},
+		{
+			"joining_nodes", "Joining", VerdictHealthy, "The join of %s is pending, so no slot moves there yet.",
+			"Start each added node. Those that bring groups join together, and all need a controller quorum.",
+			func(node *Node) bool { return node.State == clustermap.JoiningStateName },
 		},
 		{
 			"slow_nodes", "Slow", VerdictHealthy, "Reads from %s are late, and other nodes answer in their place.",

@@ -191,7 +191,8 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 	report := nodeReport{PromotedCounts: map[uint32]int{}, NewestFormatVersion: clustermap.NewestFormatVersion}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
 	view := node.Network.GetView()
-	report.IsUncommitted = view.GetIdentityStatus() == clustermap.IdentityPending && !view.Nodes[view.Self].IsUnregistered
+	// The commit makes the slots incomplete before it ends this state, so they are read in the other order.
+	report.IsUncommitted = view.GetIdentityStatus() == clustermap.IdentityPending && !view.Nodes[view.Self].IsJoining
 	report.IncompleteSlots = node.Local.Groups.CountIncompleteSlots()
 	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()
 	report.Report = Report{

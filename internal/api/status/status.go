@@ -46,6 +46,8 @@ type Cluster struct {
 	UnassessedGroups int `json:"unassessed_groups"`
 	// incompleteGroupCount is the part of UnassessedGroups that would be assessed if its reachable candidates were complete.
 	incompleteGroupCount int
+	// joiningSlotCount is the part of MovingSlots that waits for the start of added nodes.
+	joiningSlotCount int
 	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have a working disk with free space.
 	UploadGroups     int `json:"upload_groups,omitempty"`
 	UnwritableGroups int `json:"unwritable_groups"`
@@ -151,10 +153,10 @@ func summarizeSurvey(surveyed survey) Cluster {
 
 // hasWholeFaultBudget counts a stalled disk even if no video needs it, because its node must catch up once it fails.
 func (cluster *Cluster) hasWholeFaultBudget() bool {
-	stalledNodes := cluster.selectNodeNames(func(node *Node) bool {
-		return node.State != clustermap.StateDown.String() && node.hasStalledDisk()
+	lostNodes := cluster.selectNodeNames(func(node *Node) bool {
+		return node.State != clustermap.StateDown.String() && (node.hasStalledDisk() || node.IsUncommitted)
 	})
-	return cluster.DegradedVideos == 0 && cluster.UnassessedGroups == 0 && cluster.Totals.UnreadyGroups == 0 && len(stalledNodes) == 0
+	return cluster.DegradedVideos == 0 && cluster.UnassessedGroups == 0 && cluster.Totals.UnreadyGroups == 0 && len(lostNodes) == 0
 }
 
 func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports,
@@ -180,7 +182,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		}
 		report.HottestVideos = nil
 		cluster.Nodes = append(cluster.Nodes, Node{
-			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
+			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.DescribeState(),
 			IsReachable: isReachable, IsSafeToStop: isSafeToStop(node.Machine), Report: report.Report,
 			IsSlow: isSlow[member], IsUncommitted: report.IsUncommitted,
 			Cell: node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
@@ -222,7 +224,8 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 		}
 	}
 	// A growth is not finished while its moves wait for the first start of their receivers.
-	cluster.MovingSlots += placement.EstimateWithheldMoves(view.Map)
+	cluster.joiningSlotCount = placement.EstimateJoiningSlots(view.Map)
+	cluster.MovingSlots += cluster.joiningSlotCount
 	for index := range view.Nodes {
 		if node := &view.Nodes[index]; isCellUnassessed[node.Cell] {
 			isMachineCritical[node.Machine] = true

@@ -16,6 +16,9 @@ import (
 // It writes, locks and binds nothing, so the controller may be running.
 func CheckConfiguration(configuration config.Config, options RunOptions, logger *slog.Logger) error {
 	_, err := openController(configuration, options, logger)
+	if err == nil { // A start prefers the stored map, but a replacement needs this one.
+		_, err = mapstore.ReadMapFile(configuration.MapFile)
+	}
 	return errors.Join(err, configuration.CheckControllerListeners())
 }
 

@@ -119,13 +119,13 @@ func (t *heartbeatTable) collectUsage() (freeBytes, storedBytes, uploadCounts ma
 	return freeBytes, storedBytes, uploadCounts
 }
 
-// collectDiskIDs returns the disk ID of each responsive node that is unregistered under current.
+// collectDiskIDs returns the disk ID of each responsive node that is joining under current.
 func (t *heartbeatTable) collectDiskIDs(current *clustermap.Map) map[clustermap.NodeIndex]uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	diskIDs := map[clustermap.NodeIndex]uint64{}
 	for index, node := range current.Nodes {
-		if record := t.nodes[clustermap.NodeIndex(index)]; node.IsUnregistered && time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
+		if record := t.nodes[clustermap.NodeIndex(index)]; node.IsJoining && time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
 			diskIDs[clustermap.NodeIndex(index)] = record.diskID
 		}
 	}

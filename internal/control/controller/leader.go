@@ -31,8 +31,9 @@ var (
 // leaderRound is a pollRound that this controller made as the leader.
 type leaderRound struct {
 	*pollRound
-	startedAt time.Time
-	reports   []moveReport
+	startedAt   time.Time
+	reports     []moveReport
+	repairDelay time.Duration
 }
 
 func (round leaderRound) hasFreeSpaceReports() bool {
@@ -63,6 +64,8 @@ type leader struct {
 	lastBatchAt             time.Time
 	gatewayMeter            placement.GatewayMeter
 	gatewayWeightsChangedAt time.Time
+	// growthWaitStartedAt is when selectJoiners first held back a started node, or zero.
+	growthWaitStartedAt time.Time
 }
 
 // runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
@@ -111,7 +114,7 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 }
 
 // planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then identities,
-// registrations, state changes, upload and gateway weights, move ends and deferred moves.
+// joins, state changes, upload and gateway weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if version := l.heartbeats.getHighestFormatVersion(); !current.AllowsFormat(version) {
 		l.logger.Warn("repeating the raise of the format version, which a recovery has lost", "format_version", version)
@@ -120,19 +123,12 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	if next := l.planIdentities(current, round); next != nil {
 		return next, nil
 	}
-	diskIDs := map[clustermap.NodeIndex]uint64{}
-	for _, reply := range round.replies {
-		maps.Copy(diskIDs, reply.DiskIDs)
-	}
-	maps.DeleteFunc(diskIDs, func(node clustermap.NodeIndex, _ uint64) bool {
-		return int(node) >= len(current.Nodes) || !current.Nodes[node].IsUnregistered
-	})
-	if len(diskIDs) > 0 {
+	if diskIDs := l.selectJoiners(current, round); len(diskIDs) > 0 {
 		change := round.addObservations(current, placement.Change{DiskIDs: diskIDs})
-		change.MassFailureRegions = nil // A registration completes an operator's change, which no mass failure restricts.
+		change.MassFailureRegions = nil // A join completes an operator's change, which no mass failure restricts.
 		plan, err := placement.PlanChange(current, change)
 		if err == nil {
-			l.logger.Info("registering added nodes", "node_count", len(diskIDs), "move_count", len(plan.Moves))
+			l.logger.Info("added nodes are joining", "node_count", len(diskIDs), "move_count", len(plan.Moves), "group_count", plan.AddedGroupCount)
 		}
 		return plan.Map, err
 	}

@@ -32,7 +32,7 @@ func planMemberChange(current *clustermap.Map, change protocol.MemberChange) (ne
 	if len(listFieldChanges(current, next)) == 0 {
 		next = current
 	}
-	plan = summarizePlan(current, next, placement.Plan{})
+	plan = summarizePlan(current, next, placement.Plan{}, placement.Plan{})
 	if len(next.Controllers) != len(current.Controllers) {
 		plan.Warnings = listQuorumWarnings(next)
 	}

@@ -46,7 +46,8 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, " +
 			"set_urls, set_weights, set_addresses, add_controller, move_controller, remove_controller, settings or is_demotion_paused")
 	}
-	next, plan := current, placement.Plan{}
+	next := current
+	var plan, join placement.Plan
 	if changesPlacement || change.UploadWidth != nil {
 		if plan, err = placement.PlanChange(current, change); err != nil {
 			return nil, protocol.ChangePlan{}, err
@@ -57,12 +58,17 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		if !plan.IsEmpty() {
 			next = plan.Map
 		}
+		if len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.Grow {
+			if join, err = placement.PlanJoin(plan.Map, change); err != nil {
+				return nil, protocol.ChangePlan{}, err
+			}
+		}
 	}
 	if request.IsDemotionPaused != nil && *request.IsDemotionPaused != current.IsDemotionPaused {
 		next = next.Clone()
 		next.Epoch, next.IsDemotionPaused = current.Epoch+1, *request.IsDemotionPaused
 	}
-	return next, summarizePlan(current, next, plan), nil
+	return next, summarizePlan(current, next, plan, join), nil
 }
 
 // convertChange normalizes the spaces and the letter case of the names in request.
@@ -131,12 +137,16 @@ func matchName(name string, known []string) string {
 	return match
 }
 
-func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.ChangePlan {
+// summarizePlan counts the moves of join, which follows plan once the added nodes have started, as deferred ones.
+func summarizePlan(current, next *clustermap.Map, plan, join placement.Plan) protocol.ChangePlan {
 	summary := protocol.ChangePlan{
 		Epoch: current.Epoch, NextEpoch: next.Epoch, Nodes: []protocol.NodeChange{},
-		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount,
+		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount + join.AddedGroupCount,
 		ChangedSettings: listSettingChanges(current, next), MergedCells: map[int]int{},
 		ChangedFields: listFieldChanges(current, next),
+	}
+	if !join.IsEmpty() {
+		summary.DeferredMoveCount = len(join.Moves) + join.DeferredMoveCount
 	}
 	for index, node := range current.Nodes {
 		if cell := next.Nodes[index].Cell; cell != node.Cell {
@@ -149,14 +159,14 @@ func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.
 	}
 	summary.MovedShare = float64(summary.MoveCount+summary.DeferredMoveCount) / float64(slotCount)
 	changes := make([]protocol.NodeChange, len(next.Nodes))
-	for _, move := range slices.Concat(plan.Moves, plan.WithheldMoves) {
+	for _, move := range slices.Concat(plan.Moves, join.Moves) {
 		changes[move.From].LostSlotCount++
 		changes[move.To].GainedSlotCount++
 	}
 	for index, change := range changes {
-		change.Name, change.NewState = next.Nodes[index].Name, next.Nodes[index].State.String()
+		change.Name, change.NewState = next.Nodes[index].Name, next.Nodes[index].DescribeState()
 		if index < len(current.Nodes) {
-			change.OldState = current.Nodes[index].State.String()
+			change.OldState = current.Nodes[index].DescribeState()
 		}
 		if change.OldState != change.NewState || change.GainedSlotCount+change.LostSlotCount > 0 {
 			summary.Nodes = append(summary.Nodes, change)

@@ -255,7 +255,7 @@ func (p *poller) runRound(ctx context.Context) {
 	}
 	p.lastRound.Store(round)
 	if status.IsLeader {
-		p.offerRound(leaderRound{pollRound: round, startedAt: startedAt, reports: reports})
+		p.offerRound(leaderRound{pollRound: round, startedAt: startedAt, reports: reports, repairDelay: p.settings.GetConfig().Repair.Delay})
 	}
 }
 

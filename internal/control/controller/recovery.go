@@ -93,7 +93,7 @@ func (c *controller) bootstrapGeneration(ctx context.Context, reservedGeneration
 // createRecoveredMap returns base under the first epoch of generation. An unreachable node may hold
 // a successor of base, so every group gets the new epoch as its version: no node sees a version
 // decrease, and no acknowledgement from before the recovery authorizes a deletion after it.
-// That successor may also have moved any slot, and registered any node.
+// That successor may also have moved any slot, so a joining node with slots could no longer prove that it is their first holder.
 func createRecoveredMap(base *clustermap.Map, generation uint64) *clustermap.Map {
 	next := base.Clone()
 	next.Epoch = clustermap.NewEpoch(generation, 1)
@@ -101,7 +101,9 @@ func createRecoveredMap(base *clustermap.Map, generation uint64) *clustermap.Map
 		next.Groups[index].Version, next.Groups[index].UnmovedSlots = next.Epoch, 0
 	}
 	for index := range next.Nodes {
-		next.Nodes[index].IsUnregistered = false
+		if len(base.GetNodeGroups(clustermap.NodeIndex(index))) > 0 {
+			next.Nodes[index].IsJoining, next.Nodes[index].GrowsOnJoin = false, false
+		}
 	}
 	return next
 }

@@ -62,7 +62,7 @@ func DescribeMap(current *clustermap.Map) Overview {
 				Name: node.Name, Region: current.Regions[node.Region], Machine: current.Machines[node.Machine], Weight: node.Weight,
 				Address: node.Address, ExternalAddress: node.ExternalAddress, URL: node.URL, AdminURL: node.AdminURL,
 			},
-			State: node.State.String(), Cell: node.Cell,
+			State: node.DescribeState(), Cell: node.Cell,
 		})
 	}
 	for _, group := range current.Groups {

@@ -97,9 +97,11 @@ type Node struct {
 	State                 NodeState
 	// ResumesDraining is set only on a node that was draining when it became StateDown.
 	ResumesDraining bool
-	// IsUnregistered is set from the change that adds a node, or gives it new groups before its start, until the controllers
-	// have its heartbeat. Under such a map the node acknowledges no record.
-	IsUnregistered bool
+	// IsJoining is set from the change that adds a node until the controllers have its heartbeat. Meanwhile the node receives no slot,
+	// and acknowledges no record. It holds slots only in a map that release 0.6.0 has planned.
+	IsJoining bool
+	// GrowsOnJoin is set only on a joining node, whose join then adds groups. It needs FormatVersion4.
+	GrowsOnJoin bool
 	// DiskID names the node's disks if DiskEpoch is set. Otherwise it is the ID in that heartbeat, or 0, and no earlier disks
 	// of the node have acknowledged a record of a group in which it has an unmoved slot.
 	DiskID uint64
@@ -107,6 +109,17 @@ type Node struct {
 	DiskEpoch Epoch
 	Endpoint
 	URL, AdminURL string
+}
+
+// JoiningStateName is what DescribeState returns for an active node with IsJoining.
+const JoiningStateName = "joining"
+
+// DescribeState returns the name of the node's state for an operator.
+func (node *Node) DescribeState() string {
+	if node.IsJoining && node.State == StateActive {
+		return JoiningStateName
+	}
+	return node.State.String()
 }
 
 // Controller is one control-plane process.

@@ -177,7 +177,8 @@ func (d *decoder) readNode(node *Node) {
 	if node.State&diskEpochBit != 0 {
 		node.DiskEpoch = Epoch(d.readUint(math.MaxUint64))
 	}
-	node.ResumesDraining, node.IsUnregistered = node.State&resumesDrainingBit != 0, node.State&unregisteredBit != 0
+	node.ResumesDraining, node.IsJoining = node.State&resumesDrainingBit != 0, node.State&joiningBit != 0
+	node.GrowsOnJoin = node.State&growsOnJoinBit != 0
 	node.State &^= nodeFlagBits
 }
 

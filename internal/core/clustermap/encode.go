@@ -18,7 +18,7 @@ import (
 //	header       cluster ID, epoch, upload width, 3 region names, demotion paused (0 or 1)
 //	machines     list of: name
 //	nodes        list of: name, region, machine, cell, weight,
-//	             state | ResumesDraining<<2 | IsUnregistered<<3 | hasDiskID<<4 | hasDiskEpoch<<5, address,
+//	             state | ResumesDraining<<2 | IsJoining<<3 | hasDiskID<<4 | hasDiskEpoch<<5 | GrowsOnJoin<<6, address,
 //	             external address, URL, admin URL, then the disk ID if hasDiskID, and its epoch if hasDiskEpoch
 //	controllers  list of: name, region, address, external address, peer URL
 //	groups       list of: cell, upload weight | hasUnmovedSlots<<32, those if it has any, created,
@@ -40,10 +40,11 @@ const (
 	unmovedSlotsBit = 1 << 32
 
 	resumesDrainingBit NodeState = 1 << 2
-	unregisteredBit    NodeState = 1 << 3
+	joiningBit         NodeState = 1 << 3
 	diskIDBit          NodeState = 1 << 4
 	diskEpochBit       NodeState = 1 << 5
-	nodeFlagBits                 = resumesDrainingBit | unregisteredBit | diskIDBit | diskEpochBit
+	growsOnJoinBit     NodeState = 1 << 6
+	nodeFlagBits                 = resumesDrainingBit | joiningBit | diskIDBit | diskEpochBit | growsOnJoinBit
 )
 
 func computeChecksum(data []byte) uint32 {
@@ -125,8 +126,11 @@ func (e *encoder) writeNode(_, node Node) {
 	if node.ResumesDraining {
 		node.State |= resumesDrainingBit
 	}
-	if node.IsUnregistered {
-		node.State |= unregisteredBit
+	if node.IsJoining {
+		node.State |= joiningBit
+	}
+	if node.GrowsOnJoin {
+		node.State |= growsOnJoinBit
 	}
 	if node.DiskID != 0 {
 		node.State |= diskIDBit

@@ -48,7 +48,7 @@ func (m *Map) GetIdentityStatus(node NodeIndex, identity DiskIdentity) IdentityS
 	entry := &m.Nodes[node]
 	switch {
 	// The map predates the commit, or a recovery of the controllers has lost it.
-	case entry.IsUnregistered || entry.DiskEpoch < identity.CommittedAt:
+	case entry.IsJoining || entry.DiskEpoch < identity.CommittedAt:
 		return IdentityPending
 	case !entry.HasIdentity():
 		if identity.Origin == OriginReplacement && m.AllowsFormat(FormatVersion4) {
@@ -93,7 +93,7 @@ func (m *Map) AcceptsProposal(node NodeIndex, proposal IdentityProposal) bool {
 	}
 	entry := &m.Nodes[node]
 	return proposal.DiskID != 0 && proposal.ReplacedEpoch == entry.DiskEpoch && (proposal.IsReplacement || !entry.HasIdentity()) &&
-		!entry.IsUnregistered && entry.State != StateRemoved
+		!entry.IsJoining && entry.State != StateRemoved
 }
 
 // CommitIdentities returns the map of the next epoch, which names the disks of the accepted proposals, or nil if there are none.

@@ -77,6 +77,8 @@ func (m *Map) validateNode(node *Node, firstNodeByMachine []*Node) error {
 		return fmt.Errorf("resumesDraining is set with state=%s", node.State)
 	case node.HasIdentity() && (!m.AllowsFormat(FormatVersion4) || node.DiskID == 0 || node.DiskEpoch > m.Epoch):
 		return fmt.Errorf("diskEpoch=%d needs formatVersion=%d and a disk ID, and must not exceed the epoch", node.DiskEpoch, FormatVersion4)
+	case node.GrowsOnJoin && (!node.IsJoining || !m.AllowsFormat(FormatVersion4)):
+		return fmt.Errorf("growsOnJoin needs a joining node and formatVersion=%d", FormatVersion4)
 	case node.Weight == 0:
 		return errors.New("weight is 0")
 	}

@@ -49,7 +49,7 @@ func checkRemovalUnblocksGroups(current, next *clustermap.Map) error {
 			if holder := next.Groups[group].Slots[slot].Node; isRemoved(holder) {
 				node := next.Nodes[holder]
 				return fmt.Errorf("group %d could never catch up: no machine of cell %d in region %q is free for the slot of node %q, "+
-					"and the group's moves cannot end without that slot: add a machine there first, or start the lost nodes with --replace",
+					"and the group's moves cannot end without that slot: add a machine there and start it first, or start the lost nodes with --replace",
 					group, node.Cell, next.Regions[node.Region], node.Name)
 			}
 		}

@@ -330,7 +330,7 @@ func computeGroupCounts(m *clustermap.Map) []int {
 	return groupCounts
 }
 
-// hasActiveMachines reports whether cell has machineCount active machines in every region.
+// hasActiveMachines reports whether cell has machineCount active machines in every region. Those of joining nodes do not count.
 func hasActiveMachines(m *clustermap.Map, cell, machineCount int) bool {
 	machineCounts := countActiveMachines(m, cell)
 	return slices.Min(machineCounts[:]) >= machineCount
@@ -339,7 +339,7 @@ func hasActiveMachines(m *clustermap.Map, cell, machineCount int) bool {
 func countActiveMachines(m *clustermap.Map, cell int) (machineCounts [clustermap.RegionCount]int) {
 	var activeNodes regionNodes
 	for index, node := range m.Nodes {
-		if node.Cell == cell && node.State == clustermap.StateActive {
+		if node.Cell == cell && node.State == clustermap.StateActive && !node.IsJoining {
 			activeNodes[node.Region] = append(activeNodes[node.Region], clustermap.NodeIndex(index))
 		}
 	}

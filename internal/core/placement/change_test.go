@@ -30,7 +30,9 @@ func TestChangesMoveLittleAndEndBalanced(t *testing.T) {
 		m := f.createMap(t)
 		for name, change := range f.listChanges() {
 			final, moveCount := completeChange(t, m, change)
-			if necessaryCount := countNecessaryMoves(m, final.Map); float64(moveCount) > 1.2*necessaryCount || final.DeferredMoveCount > 0 {
+			// The repair of a removed node does not wait for the start of an added one.
+			repaired, _ := completeChange(t, m, Change{Remove: change.Remove})
+			if necessaryCount := countNecessaryMoves(m, repaired.Map) + countNecessaryMoves(repaired.Map, final.Map); float64(moveCount) > 1.2*necessaryCount || final.DeferredMoveCount > 0 {
 				t.Errorf("%v, %s: moveCount=%d necessaryCount=%.0f deferredCount=%d", f, name, moveCount, necessaryCount, final.DeferredMoveCount)
 			}
 			// Slots stay in their cell, so one heavy node that comes or goes shifts its cell's load by up to 7%.
@@ -230,14 +232,14 @@ func applyRandomChanges(t *rapid.T, startsLate bool) (*clustermap.Map, Change) {
 			continue
 		}
 		checkPlan(t, m, plan)
-		if registration := describeRegistration(plan.Map); len(registration.DiskIDs) > 0 && (!startsLate || rapid.Bool().Draw(t, "starts")) {
+		if registration := describeJoins(plan.Map); len(registration.DiskIDs) > 0 && (!startsLate || rapid.Bool().Draw(t, "starts")) {
 			plan = planCheckedChange(t, plan.Map, registration)
 		}
 		ends, stride := listMoveEnds(plan.Map), rapid.IntRange(1, 4).Draw(t, "endStride")
 		m, _ = EndMoves(plan.Map, slices.DeleteFunc(ends, func(end MoveEnd) bool { return (int(end.Group)+end.Slot)%stride != 0 }))
 	}
 	// Once every node that is down has returned, all accepted changes complete.
-	recovery := describeRegistration(m)
+	recovery := describeJoins(m)
 	for _, node := range m.Nodes {
 		if node.State == clustermap.StateDown {
 			recovery.MarkUp = append(recovery.MarkUp, node.Name)

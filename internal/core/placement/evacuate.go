@@ -78,8 +78,6 @@ func (p *pool) findBestReceiver(group uint32, position int) *member {
 	if slot.Previous != clustermap.NoNode && p.memberByNode[slot.Previous] != nil {
 		return p.memberByNode[slot.Previous]
 	}
-	holder := p.memberByNode[slot.Node]
-	prefersRegistered := !p.m.Nodes[slot.Node].State.IsServing() || holder != nil && holder.isOutOfSpace
 	var best *member
 	bestNeed := math.Inf(-1)
 	offset := p.random.IntN(max(1, len(p.members)))
@@ -87,12 +85,8 @@ func (p *pool) findBestReceiver(group uint32, position int) *member {
 		candidate := p.members[(offset+index)%len(p.members)]
 		need := p.computeNeed(candidate, getRole(position))
 		isBetter := need > bestNeed
-		switch {
-		case best == nil:
-		case best.isFull != candidate.isFull:
+		if best != nil && best.isFull != candidate.isFull {
 			isBetter = best.isFull
-		case prefersRegistered && p.m.Nodes[best.node].IsUnregistered != p.m.Nodes[candidate.node].IsUnregistered:
-			isBetter = p.m.Nodes[best.node].IsUnregistered // A repair does not wait for a first start, nor does a node that is out of space.
 		}
 		if isBetter && p.canReceive(slots, position, candidate) {
 			best, bestNeed = candidate, need

@@ -2,12 +2,13 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // fillGroups assigns every slot of groups, which are new or have lost all their
-// holders. The pool must have at least width machines.
+// holders. The pool must have at least width machines with a node that has joined.
 func (p *pool) fillGroups(groups []uint32) {
 	if len(groups) == 0 {
 		return
@@ -24,18 +25,18 @@ func (p *pool) fillGroups(groups []uint32) {
 	}
 }
 
-// needsOldMembersForNewGroups reports whether the nodes that are unregistered or added after the first oldNodeCount are too few
+// needsOldMembersForNewGroups reports whether the nodes that join in this plan, or that it adds, are too few
 // to hold most new groups by themselves. Uploads could then not fill them without filling the old nodes too.
-func (p *pool) needsOldMembersForNewGroups(oldNodeCount int) bool {
+func (p *pool) needsOldMembersForNewGroups(current *clustermap.Map) bool {
 	if len(p.unassignedGroups) == 0 {
 		return false
 	}
 	p.computeQuotas(len(p.unassignedGroups))
 	oldQuota, hasAddedMember := 0, false
 	for _, member := range p.members {
-		if int(member.node) < oldNodeCount && !p.m.Nodes[member.node].IsUnregistered {
+		if int(member.node) < len(current.Nodes) && !current.Nodes[member.node].IsJoining {
 			oldQuota += member.quota
-		} else {
+		} else if !member.isJoining {
 			hasAddedMember = true
 		}
 	}
@@ -50,8 +51,15 @@ func (p *pool) computeQuotas(groupCount int) {
 	if p.spreadsNewGroups {
 		getDemand = func(m *member) float64 { return m.target }
 	}
-	machineQuotas := apportionCount(p.sumByMachine(getDemand), groupCount*p.width, groupCount)
-	for machine, members := range p.machines {
+	var machines [][]*member
+	var machineDemands []float64
+	for _, members := range p.machines {
+		if joined := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.isJoining }); len(joined) > 0 {
+			machines, machineDemands = append(machines, joined), append(machineDemands, sumMembers(joined, getDemand))
+		}
+	}
+	machineQuotas := apportionCount(machineDemands, groupCount*p.width, groupCount)
+	for machine, members := range machines {
 		demands := make([]float64, len(members))
 		for index, member := range members {
 			demands[index] = getDemand(member)

@@ -120,7 +120,7 @@ func (p *pool) tryPassSlotOn(group uint32, position int) bool {
 	if p.canUseSpareMachine(group, position) {
 		receiver = p.findBestReceiver(group, position)
 	}
-	if receiver == nil || receiver.isFull || p.m.Nodes[receiver.node].IsUnregistered {
+	if receiver == nil || receiver.isFull {
 		slot.Previous = source
 		return false
 	}

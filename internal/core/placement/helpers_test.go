@@ -92,11 +92,12 @@ func applyChange(t testingT, current *clustermap.Map, change Change) Plan {
 	if len(change.Add) == 0 {
 		return plan
 	}
-	registration := describeRegistration(plan.Map)
+	registration := describeJoins(plan.Map)
 	registration.IsSilent, registration.FreeBytes, registration.StoredBytes = change.IsSilent, change.FreeBytes, change.StoredBytes
 	if len(registration.DiskIDs) > 0 {
 		started := planCheckedChange(t, plan.Map, registration)
-		plan.Map, plan.Moves, plan.WithheldMoves = started.Map, append(plan.Moves, started.Moves...), nil
+		plan.Map, plan.Moves = started.Map, append(plan.Moves, started.Moves...)
+		plan.AddedGroupCount += started.AddedGroupCount
 		plan.DeferredMoveCount = started.DeferredMoveCount
 	}
 	return plan
@@ -137,7 +138,7 @@ func checkPlan(t testingT, current *clustermap.Map, plan Plan) {
 	}
 	for _, group := range next.Groups[len(current.Groups):] {
 		for _, slot := range group.Slots {
-			if slot.Previous != clustermap.NoNode || next.Nodes[slot.Node].State != clustermap.StateActive {
+			if slot.Previous != clustermap.NoNode || next.Nodes[slot.Node].DescribeState() != clustermap.StateActive.String() {
 				t.Fatalf("new group has slot %+v with state=%s", slot, next.Nodes[slot.Node].State)
 			}
 		}
@@ -171,8 +172,8 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 		t.Fatalf("slot %+v became %+v, whose node is %s", before, after, next.Nodes[after.Node].State)
 	case after.Node != source && after.Previous != source:
 		t.Fatalf("slot %+v became %+v, which omits the node that has the data", before, after)
-	case isVoluntary && next.Nodes[after.Node].IsUnregistered:
-		t.Fatalf("slot %+v became %+v, whose node is unregistered", before, after)
+	case next.Nodes[after.Node].IsJoining:
+		t.Fatalf("slot %+v became %+v, whose node is joining", before, after)
 	case isVoluntary && before.Previous != clustermap.NoNode:
 		t.Fatalf("slot %+v started a second move: %+v", before, after)
 	}
@@ -197,11 +198,11 @@ func listMoveEnds(m *clustermap.Map) []MoveEnd {
 	return ends
 }
 
-// describeRegistration returns the change that follows the first heartbeats of all unregistered nodes of m.
-func describeRegistration(m *clustermap.Map) Change {
+// describeJoins returns the change that follows the first heartbeats of all unregistered nodes of m.
+func describeJoins(m *clustermap.Map) Change {
 	diskIDs := map[clustermap.NodeIndex]uint64{}
 	for index, node := range m.Nodes {
-		if node.IsUnregistered {
+		if node.IsJoining {
 			diskIDs[clustermap.NodeIndex(index)] = 1
 		}
 	}

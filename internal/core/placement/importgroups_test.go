@@ -51,6 +51,9 @@ func TestImportedGroupsDoNotAffectGrowth(t *testing.T) {
 		if err == nil {
 			plan, err = placement.PlanChange(plan.Map, growth)
 		}
+		if err == nil {
+			plan, err = placement.PlanJoin(plan.Map, placement.Change{})
+		}
 		if err != nil {
 			t.Fatal(err)
 		}

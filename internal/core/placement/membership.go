@@ -33,6 +33,7 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	if err := checkAddedHosts(next, len(current.Nodes)); err != nil {
 		return noRegion, err
 	}
+	markJoining(next, added, rebuiltRegion)
 	hasDepartures := len(change.Drain) > 0 || len(change.Remove) > 0 || rebuiltRegion != noRegion
 	// Slots never move between cells, so nodes that a full cell excludes can only fill with new groups.
 	var hasFullCell bool
@@ -78,7 +79,9 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 		}
 	}
 	if change.Grow || hasFullCell {
-		addGroups(next, growthUploadWeight)
+		if err := addOrDeferGroups(next, change); err != nil {
+			return noRegion, err
+		}
 	}
 	return rebuiltRegion, addImportedGroups(next, change.MinGroupCount)
 }

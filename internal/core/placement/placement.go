@@ -12,7 +12,7 @@
 //     unsynced candidates stay within the fault budget.
 //   - In a group that lacks more candidates than the fault budget, no move from a
 //     running node starts while a silent node of that region holds a slot.
-//   - No move from a serving node to an unregistered one starts.
+//   - A joining node receives no slot.
 //   - A move that cannot start now is deferred. The planner keeps no state: an
 //     empty Change derives the remaining moves from the map.
 package placement
@@ -59,7 +59,7 @@ type Change struct {
 	// RebuildRegion names a lost region. All its nodes are removed, and the
 	// nodes in Add take over all its slots.
 	RebuildRegion string
-	// Grow adds groups as the size warrants. An Add that meets a full cell implies it.
+	// Grow adds groups as the size warrants. An Add that meets a full cell implies it. Joining nodes bring them when they join.
 	Grow bool
 	// MinGroupCount adds groups that take no uploads, for the imported IDs of a larger cluster.
 	MinGroupCount int
@@ -72,7 +72,7 @@ type Change struct {
 	StoredBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
-	// DiskIDs registers the unregistered nodes that have sent a heartbeat, each with the disk ID in it.
+	// DiskIDs has the joining nodes that have started, each with the disk ID of its heartbeat. They join.
 	DiskIDs map[clustermap.NodeIndex]uint64
 	// AcceptsDataLoss permits the removal of silent nodes beyond the fault budget, and of a whole cell in which no node runs.
 	AcceptsDataLoss bool
@@ -93,9 +93,7 @@ type Plan struct {
 	Map *clustermap.Map
 	// Moves start in Map, in ascending order of group and slot.
 	Moves []Move
-	// WithheldMoves would start in Map if their receivers were registered. DeferredMoveCount includes them.
-	WithheldMoves []Move
-	// ChangedNodeCount counts added nodes, registrations, and changes of state or weight.
+	// ChangedNodeCount counts added nodes, joins, and changes of state or weight.
 	ChangedNodeCount                int
 	AddedGroupCount, AddedCellCount int
 	// DeferredMoveCount counts the moves that wait for another move to end or
@@ -179,7 +177,7 @@ func PlanChange(current *clustermap.Map, change Change) (Plan, error) {
 func planChange(current *clustermap.Map, change Change) (Plan, error) {
 	next := current.Clone()
 	next.Epoch++
-	registerNodes(next, change.DiskIDs)
+	change.Grow = joinNodes(next, change.DiskIDs) || change.Grow
 	rebuiltRegion, err := applyMembership(current, next, change)
 	if err != nil {
 		return Plan{}, err
@@ -203,7 +201,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		}
 		plan.DeferredMoveCount += pool.evacuateSlots()
 		pool.relieveReceivers()
-		pool.spreadsNewGroups = pool.needsOldMembersForNewGroups(len(current.Nodes))
+		pool.spreadsNewGroups = pool.needsOldMembersForNewGroups(current)
 		pool.fillGroups(pool.unassignedGroups)
 		plan.DeferredMoveCount += pool.rebalanceSlots()
 	}
@@ -217,9 +215,6 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			return Plan{}, err
 		}
 	}
-	requireRegistration(current, next, change.IsSilent)
-	plan.WithheldMoves = withholdMoves(current, next)
-	plan.DeferredMoveCount += len(plan.WithheldMoves)
 	plan.recordDifferences(current)
 	return plan, next.Validate()
 }
@@ -232,7 +227,7 @@ func (p *Plan) recordDifferences(current *clustermap.Map) {
 	p.AddedCellCount = max(0, countCells(next)-current.GetCellCount())
 	for index, node := range next.Nodes {
 		if index >= len(current.Nodes) || node.State != current.Nodes[index].State || node.Weight != current.Nodes[index].Weight ||
-			current.Nodes[index].IsUnregistered && !node.IsUnregistered {
+			node.IsJoining != current.Nodes[index].IsJoining || node.GrowsOnJoin != current.Nodes[index].GrowsOnJoin {
 			p.ChangedNodeCount++
 		}
 	}

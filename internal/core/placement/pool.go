@@ -29,6 +29,8 @@ type member struct {
 	firstCreated clustermap.Epoch
 	// quota is the number of slots that fillGroups has yet to assign to the node.
 	quota int
+	// isJoining means that the node has a target, but receives no slot yet.
+	isJoining bool
 	// isFull means that a move to the node might never end.
 	isFull bool
 	// isOutOfSpace means that the moves to the node cannot end as they are.
@@ -104,6 +106,7 @@ func buildPoolsOfWidth(m *clustermap.Map, width int) []*pool {
 
 func (p *pool) addMember(index clustermap.NodeIndex) {
 	added := &member{node: index, machine: p.m.Nodes[index].Machine, weight: float64(p.m.Nodes[index].Weight), spareSlotCount: math.Inf(1)}
+	added.isJoining = p.m.Nodes[index].IsJoining
 	p.members = append(p.members, added)
 	p.memberByNode[index] = added
 	for machine, siblings := range p.machines {
@@ -135,7 +138,10 @@ func (p *pool) addGroup(group uint32) {
 // computeTargets divides the slots by weight. A machine holds at most one slot
 // of each group, however heavy it is.
 func (p *pool) computeTargets() {
-	machineWeights := p.sumByMachine(func(m *member) float64 { return m.weight })
+	machineWeights := make([]float64, len(p.machines))
+	for machine, members := range p.machines {
+		machineWeights[machine] = sumMembers(members, func(m *member) float64 { return m.weight })
+	}
 	shares := computeShares(machineWeights, float64(len(p.groups)*p.width), float64(len(p.groups)))
 	for machine, members := range p.machines {
 		for _, member := range members {
@@ -144,14 +150,11 @@ func (p *pool) computeTargets() {
 	}
 }
 
-func (p *pool) sumByMachine(getValue func(*member) float64) []float64 {
-	sums := make([]float64, len(p.machines))
-	for machine, members := range p.machines {
-		for _, member := range members {
-			sums[machine] += getValue(member)
-		}
+func sumMembers(members []*member, getValue func(*member) float64) (sum float64) {
+	for _, member := range members {
+		sum += getValue(member)
 	}
-	return sums
+	return sum
 }
 
 // getSlots returns the pool's slots of group, indexed by position.
@@ -188,9 +191,11 @@ func (p *pool) assignSlot(group uint32, position int, receiver *member) {
 	}
 }
 
-// canReceive reports whether the holders of a group stay on distinct machines
-// if receiver takes position.
+// canReceive reports whether receiver has joined, and the holders of a group stay on distinct machines if it takes position.
 func (p *pool) canReceive(slots []clustermap.Slot, position int, receiver *member) bool {
+	if receiver.isJoining {
+		return false
+	}
 	for index, slot := range slots {
 		isMoving := slot.Previous != clustermap.NoNode
 		if isMoving && p.m.Nodes[slot.Previous].Machine == receiver.machine {

@@ -44,7 +44,7 @@ func (p *pool) rebalanceSlots() (deferredCount int) {
 	for _, siblings := range p.machines {
 		r.moveSlots(func() []*member { return p.listBlockingSiblings(siblings) })
 	}
-	if !p.hasMoveInProgress() {
+	if !p.hasMoveInProgress() && !slices.ContainsFunc(p.members, func(m *member) bool { return m.isJoining }) {
 		// Nothing is blocked, so the rest of the imbalance needs indirect moves.
 		r.moveSlots(listMembers)
 	}
@@ -62,7 +62,9 @@ func (p *pool) estimateRemainingMoves() int {
 	var excessCount, deficitCount int
 	for _, member := range p.members {
 		excessCount += max(0, int(-member.getDeficit()))
-		deficitCount += max(0, int(member.getDeficit()))
+		if !member.isJoining {
+			deficitCount += max(0, int(member.getDeficit()))
+		}
 	}
 	return min(excessCount, deficitCount)
 }
@@ -98,7 +100,7 @@ func (p *pool) listBlockingSiblings(siblings []*member) (blocking []*member) {
 		switch deficit := sibling.getDeficit(); {
 		case deficit < 0:
 			blocking = append(blocking, sibling)
-		case !sibling.isFull:
+		case !sibling.isFull && !sibling.isJoining:
 			blockedCount += deficit
 		}
 	}
@@ -111,7 +113,7 @@ func (p *pool) listBlockingSiblings(siblings []*member) (blocking []*member) {
 // moveSlots serves the largest deficit until no member can receive a slot from a member of listSources.
 func (r *rebalancer) moveSlots(listSources func() []*member) {
 	var sources []*member
-	receivers := slices.DeleteFunc(slices.Clone(r.members), func(receiver *member) bool { return receiver.isFull })
+	receivers := slices.DeleteFunc(slices.Clone(r.members), func(receiver *member) bool { return receiver.isFull || receiver.isJoining })
 	for len(receivers) > 0 {
 		sources = append(sources[:0], listSources()...)
 		if len(sources) == 0 {

@@ -49,7 +49,7 @@ func TestAddedNodeIsRegisteredOnce(t *testing.T) {
 	first := placementtest.CreateMap(t, 3, 3)
 	grown, added := applyAndDecode(t, first, describeGrowth(first, 4)), clustermap.NodeIndex(len(first.Nodes))
 	registered := applyAndDecode(t, grown, placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{0: 5, added: 1 << 63}})
-	if nodes := registered.Nodes; nodes[added].IsUnregistered || nodes[0] != first.Nodes[0] || nodes[added].DiskID != 1<<63 || !nodes[added+1].IsUnregistered {
+	if nodes := registered.Nodes; nodes[added].IsJoining || nodes[0] != first.Nodes[0] || nodes[added].DiskID != 1<<63 || !nodes[added+1].IsJoining {
 		t.Errorf("nodes=%+v, expected the registration of only node=%d", nodes, added)
 	}
 	repeated := applyAndDecode(t, registered, placement.Change{DiskIDs: map[clustermap.NodeIndex]uint64{added: 7}})
@@ -60,7 +60,9 @@ func TestAddedNodeIsRegisteredOnce(t *testing.T) {
 
 func TestUnmovedSlotsOmitEverySlotThatHasMoved(t *testing.T) {
 	first := placementtest.CreateMap(t, 3, 3)
-	grown := applyAndDecode(t, first, describeGrowth(first, 4))
+	join, err := placement.PlanJoin(applyAndDecode(t, first, describeGrowth(first, 4)), placement.Change{})
+	testsupport.RequireSuccess(t, err)
+	grown := join.Map
 	group := len(grown.Groups) - 1
 	names := []string{grown.Nodes[grown.Groups[group].Slots[0].Node].Name}
 	moved := applyAndDecode(t, grown, placement.Change{MarkDown: names})
@@ -70,42 +72,5 @@ func TestUnmovedSlotsOmitEverySlotThatHasMoved(t *testing.T) {
 	}
 	if returned.Groups[group].GetUnmovedSlots().Has(0) {
 		t.Error("a slot that has moved counts as unmoved again")
-	}
-}
-
-// growInTwoSteps adds nodes without the mark of a registration, as in a map of release 0.5.0, and then groups. It returns a node of
-// the addition that has a new group and awaits no registration.
-func growInTwoSteps(t *testing.T, isAddedSilent bool) (violation error) {
-	first := placementtest.CreateMap(t, 3, 3).Clone()
-	addition := describeGrowth(first, 6)
-	addition.Grow = false
-	added, isSilent := applyAndDecode(t, first, addition).Clone(), map[clustermap.NodeIndex]bool{}
-	for index := range added.Nodes {
-		added.Nodes[index].IsUnregistered = false
-		isSilent[clustermap.NodeIndex(index)] = isAddedSilent || index < len(first.Nodes)
-	}
-	grown := applyAndDecode(t, added, placement.Change{Grow: true, IsSilent: isSilent})
-	if len(grown.Groups) == len(first.Groups) {
-		t.Fatal("the growth adds no group")
-	}
-	for index, node := range grown.Nodes {
-		if node.IsUnregistered && (index < len(first.Nodes) || !isAddedSilent) {
-			t.Errorf("node=%s has run, and awaits a registration", node.Name)
-		}
-	}
-	for _, group := range grown.Groups[len(first.Groups):] {
-		for _, slot := range group.Slots {
-			if node := grown.Nodes[slot.Node]; isAddedSilent && int(slot.Node) >= len(first.Nodes) && !node.IsUnregistered {
-				violation = fmt.Errorf("node=%s has never started, has a new group, and awaits no registration", node.Name)
-			}
-		}
-	}
-	return violation
-}
-
-// Without the mark, empty disks count as replaced, and their new group needs an answer from every candidate.
-func TestNodesThatGetGroupsInALaterChangeAreRegistered(t *testing.T) {
-	for _, isAddedSilent := range []bool{true, false} {
-		testsupport.RequireSuccess(t, growInTwoSteps(t, isAddedSilent))
 	}
 }

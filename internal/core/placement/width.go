@@ -85,11 +85,11 @@ func checkMachinesHoldWidth(m *clustermap.Map, width int) error {
 		return nil
 	}
 	return fmt.Errorf("every region of a cell needs %d active machines, but %s: "+
-		"add them with `coralreel cluster add --cell N`, or choose a lower width", width, formatItems(shortages))
+		"add them with `coralreel cluster add --cell N` and start them, or choose a lower width", width, formatItems(shortages))
 }
 
 // checkNewGroupsAreUsable fails if silent nodes would stop the uploads or the demotions of too many groups from
-// firstGroup on. They may have been added and not yet started, or belong to a lost region.
+// firstGroup on. They may belong to a lost region.
 func checkNewGroupsAreUsable(m *clustermap.Map, firstGroup int, isSilent map[clustermap.NodeIndex]bool) error {
 	unusableCount := 0
 	silentNames := map[string]struct{}{}

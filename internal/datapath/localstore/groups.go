@@ -69,18 +69,18 @@ type GroupTable struct {
 	// onIncomplete fires when ListIncompleteGroups may have gained a group.
 	onIncomplete wait.Trigger
 
-	mutex          sync.Mutex
-	stored         storedGroups
-	identity       clustermap.DiskIdentity
-	epoch          clustermap.Epoch // Of the last call of FollowMap.
-	replacedAt     clustermap.Epoch // Of the replacement's commit, if this process has seen it. No conclusion under an older map counts.
-	groups         []uint32         // Those in which the node is a current or a previous holder, ascending.
-	lossCount      uint64           // Counts calls of recordLossLocked, to reject comparisons that started before one.
-	saveErr        error            // Of the last save. Unless it is nil, the store has an earlier value of stored.
-	isRemoved      bool             // The node is no longer told of deletions, so no group is ready again.
-	isUnregistered bool             // As in clustermap.Node. No group becomes ready meanwhile.
-	generation     uint64           // Counts resets, to reject conclusions drawn before one.
-	uncleanCount   uint64           // Counts calls of markUnclean, to reject scans that started before one.
+	mutex        sync.Mutex
+	stored       storedGroups
+	identity     clustermap.DiskIdentity
+	epoch        clustermap.Epoch // Of the last call of FollowMap.
+	replacedAt   clustermap.Epoch // Of the replacement's commit, if this process has seen it. No conclusion under an older map counts.
+	groups       []uint32         // Those in which the node is a current or a previous holder, ascending.
+	lossCount    uint64           // Counts calls of recordLossLocked, to reject comparisons that started before one.
+	saveErr      error            // Of the last save. Unless it is nil, the store has an earlier value of stored.
+	isRemoved    bool             // The node is no longer told of deletions, so no group is ready again.
+	isJoining    bool             // As in clustermap.Node. No group becomes ready meanwhile.
+	generation   uint64           // Counts resets, to reject conclusions drawn before one.
+	uncleanCount uint64           // Counts calls of markUnclean, to reject scans that started before one.
 }
 
 // MarkNew records that store belongs to a node that has never held a record, so that a new cluster
@@ -443,7 +443,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	table := observation.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if len(groups) == 0 || table.isRemoved || table.isUnregistered || table.generation != observation.generation ||
+	if len(groups) == 0 || table.isRemoved || table.isJoining || table.generation != observation.generation ||
 		observation.view.Epoch < table.replacedAt {
 		return
 	}

@@ -81,11 +81,11 @@ func (table *GroupTable) ConfirmMap(view peer.View) {
 	defer table.mutex.Unlock()
 	if table.stored.IsReplaced && table.epoch >= view.Epoch {
 		table.stored.IsReplaced = false
-		if !table.isUnregistered {
+		if !table.isJoining {
 			table.stored.ReplacedDiskID = 0
 		}
 		// Until the upgrade is finalized, the process at the node's address is the node.
-		if !table.isUnregistered && !view.AllowsFormat(clustermap.FormatVersion4) && table.identity.Origin == clustermap.OriginReplacement {
+		if !table.isJoining && !view.AllowsFormat(clustermap.FormatVersion4) && table.identity.Origin == clustermap.OriginReplacement {
 			table.identity.Origin = clustermap.OriginFirst
 			table.network.SetIdentity(table.identity)
 		}
@@ -115,10 +115,11 @@ func (table *GroupTable) isComplete(group uint32) bool {
 }
 
 // CountIncompleteSlots returns the number of slots that do not count toward a listing, or would not after a restart.
+// It ignores a pending commit, which no repair can end.
 func (table *GroupTable) CountIncompleteSlots() (slotCount int) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.saveErr != nil || table.areClaimsSuspendedLocked() || table.hasLostVolume() {
+	if table.saveErr != nil || table.stored.UnregisteredDiskID != 0 || table.isStoreIncomplete() || table.hasLostVolume() {
 		return len(table.stored.Slots)
 	}
 	for group, state := range table.stored.Slots {

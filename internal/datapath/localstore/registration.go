@@ -17,7 +17,7 @@ import (
 
 // startRegistration gives the empty stored the ID of its disks, because the node may be new.
 func (stored *storedGroups) startRegistration(self *clustermap.Node, diskID uint64) {
-	if self.IsUnregistered {
+	if self.IsJoining {
 		*stored = storedGroups{Version: groupStateVersion, UnregisteredDiskID: diskID}
 	} else {
 		stored.ReplacedDiskID = diskID
@@ -27,9 +27,9 @@ func (stored *storedGroups) startRegistration(self *clustermap.Node, diskID uint
 // followRegistrationLocked ends the wait for the registration, and reports whether that has changed the stored value.
 func (table *GroupTable) followRegistrationLocked(view peer.View) (hasChanged bool) {
 	self, stored := &view.Nodes[view.Self], &table.stored
-	table.isUnregistered = self.IsUnregistered
+	table.isJoining = self.IsJoining
 	switch diskID := stored.getDiskID(); {
-	case diskID == 0 || self.IsUnregistered:
+	case diskID == 0 || self.IsJoining:
 		return false
 	case diskID == self.DiskID && !self.HasIdentity():
 		stored.claimUnmovedSlots(view)

@@ -140,7 +140,7 @@ func (cluster *cluster) runController() {
 // collectDiskIDs returns what the heartbeats of the running, unregistered nodes carry.
 func (cluster *cluster) collectDiskIDs() map[clustermap.NodeIndex]uint64 {
 	diskIDs := map[clustermap.NodeIndex]uint64{}
-	for _, member := range cluster.selectNodes(func(member *node) bool { return cluster.currentMap.Nodes[member.index].IsUnregistered }) {
+	for _, member := range cluster.selectNodes(func(member *node) bool { return cluster.currentMap.Nodes[member.index].IsJoining }) {
 		if running := cluster.getProcess(member); running != nil {
 			diskIDs[member.index] = running.dataPath.Network.GetIdentity().ID
 		}

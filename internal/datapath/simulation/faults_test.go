@@ -109,7 +109,7 @@ func (cluster *cluster) wipeNodes(targets ...*node) {
 			target.disk = memorystore.New(memorystore.Options{})
 			if int(target.index) < len(cluster.bootstrapMap.Nodes) {
 				target.storedMap = cluster.bootstrapMap
-			} else if target.firstMap.Nodes[target.index].IsUnregistered {
+			} else if target.firstMap.Nodes[target.index].IsJoining {
 				target.storedMap = target.firstMap
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 )
 
-// addCell returns the nodes of a new cell, which are not started, and one of its groups.
+// addCell returns the nodes of a new cell, which are not started, and one of the groups that release 0.6.0 has given them.
 func (cluster *cluster) addCell() (added []*node, group uint32) {
 	nodeCount := len(cluster.listNodes())
 	var change placement.Change
@@ -20,9 +20,9 @@ func (cluster *cluster) addCell() (added []*node, group uint32) {
 			change.Add = append(change.Add, describeNode(region, index, index))
 		}
 	}
-	var err error
-	cluster.withLock(func() { err = cluster.changeMapLocked(change) })
+	next, err := planAsPreviousRelease(cluster.getMap(), change)
 	cluster.requireSuccess(err)
+	cluster.withLock(func() { cluster.publishMapLocked(next) })
 	groupIndex := slices.IndexFunc(cluster.getMap().Groups, func(group clustermap.Group) bool { return int(group.Slots[0].Node) >= nodeCount })
 	if cellCount := cluster.getMap().GetCellCount(); cellCount != 2 || groupIndex < 0 {
 		cluster.t.Fatalf("cellCount=%d groupIndex=%d, expected a second cell with its own groups", cellCount, groupIndex)

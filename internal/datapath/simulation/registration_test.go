@@ -24,7 +24,7 @@ func (cluster *cluster) addUploadGroup() (group uint32, holders []*node) {
 			next.Groups[index].UploadWeight = 0
 		}
 		for index := range next.Nodes { // No slot may move to another node of the cell.
-			if _, isHolder := cluster.currentMap.FindSlot(group, clustermap.NodeIndex(index)); !isHolder && next.Nodes[index].IsUnregistered {
+			if _, isHolder := cluster.currentMap.FindSlot(group, clustermap.NodeIndex(index)); !isHolder && next.Nodes[index].IsJoining {
 				next.Nodes[index].State = clustermap.StateDown
 			}
 		}

@@ -74,7 +74,7 @@ func (schedule *schedule) mountLate(random *rand.Rand) {
 	schedule.mountVolumes(targets...)
 }
 
-// addNodesWithGroups adds countPerRegion stopped nodes to each region, and keeps two of the groups that they bring.
+// addNodesWithGroups adds countPerRegion stopped nodes to each region, and gives them two new groups as release 0.6.0 does.
 func (cluster *cluster) addNodesWithGroups(countPerRegion int, isNeverStarted bool) (added []*node) {
 	var err error
 	cluster.withLock(func() {
@@ -84,11 +84,10 @@ func (cluster *cluster) addNodesWithGroups(countPerRegion int, isNeverStarted bo
 				change.Add = append(change.Add, describeNode(region, index, index))
 			}
 		}
-		var plan placement.Plan
-		if plan, err = placement.PlanChange(current, change); err != nil {
+		var next *clustermap.Map
+		if next, err = planAsPreviousRelease(current, change); err != nil {
 			return
 		}
-		next := plan.Map.Clone()
 		next.Groups = slices.Concat(next.Groups[:len(current.Groups)], next.Groups[len(next.Groups)-2:])
 		cluster.publishMapLocked(next)
 		added = slices.Clone(cluster.nodes[len(current.Nodes):])

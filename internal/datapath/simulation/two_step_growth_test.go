@@ -37,6 +37,9 @@ func (cluster *cluster) growInTwoSteps(hasNewestMap bool) (group uint32, holders
 			return
 		}
 		next := plan.Map.Clone()
+		for _, member := range added {
+			next.Nodes[member.index].IsJoining = true // As in a plan of release 0.6.0.
+		}
 		created := next.Groups[slices.IndexFunc(next.Groups, func(candidate clustermap.Group) bool {
 			return candidate.Created == next.Epoch && !slices.ContainsFunc(candidate.Slots, func(slot clustermap.Slot) bool { return int(slot.Node) < nodeCount })
 		})]

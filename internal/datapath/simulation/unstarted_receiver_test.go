@@ -7,9 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // unstartedScenario returns the errors of its requests for videos, which has one video of each group.
@@ -103,54 +101,4 @@ func TestDemotionSucceedsBeforeAddedNodesStart(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
-}
-
-// simulateUnstartedGrowth runs scenario after the addition of a node to each region with new groups. Those nodes do not run.
-func simulateUnstartedGrowth(t *testing.T, scenario func(cluster *cluster, gateway *node)) {
-	t.Parallel()
-	settings := getUnfinalizedSettings()
-	settings.machinesPerRegion, settings.groupCount = 3, 4
-	runSimulation(t, settings, func(cluster *cluster) {
-		cluster.addNodesWithGroups(1, true)
-		time.Sleep(5 * time.Second)
-		scenario(cluster, cluster.listRegionNodes(1)[0])
-	})
-}
-
-func (cluster *cluster) hasUnregisteredHolder(group clustermap.Group) bool {
-	return slices.ContainsFunc(group.Slots, func(slot clustermap.Slot) bool { return cluster.getMap().Nodes[slot.Node].IsUnregistered })
-}
-
-func TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust(t *testing.T) {
-	simulateUnstartedGrowth(t, func(cluster *cluster, gateway *node) {
-		for seed := range uint64(30) {
-			subject, err := cluster.uploadVideo(gateway, seed+1, smallVideoBytes)
-			cluster.requireSuccess(err)
-			if group := subject.id.GetGroup(); cluster.hasUnregisteredHolder(cluster.getMap().Groups[group]) {
-				cluster.fail(nil, "an upload has entered group=%d, which has an unregistered holder", group)
-			}
-		}
-		next := cluster.getMap().Clone()
-		next.Epoch++
-		for index, group := range next.Groups {
-			if !cluster.hasUnregisteredHolder(group) {
-				next.Groups[index].UploadWeight = 0
-			}
-		}
-		cluster.withLock(func() { cluster.publishMapLocked(next) })
-		time.Sleep(5 * time.Second)
-		_, err := cluster.uploadVideo(gateway, 100, smallVideoBytes)
-		cluster.requireSuccess(err)
-	})
-}
-
-// A listing cannot know that the holders of a new group are still unregistered, so it needs a quorum of that group.
-func TestListingSucceedsWithinFaultBudgetBeforeNodesOfNewGroupsStart(t *testing.T) {
-	var violation error
-	simulateUnstartedGrowth(t, func(cluster *cluster, gateway *node) {
-		cluster.crashNodes(cluster.selectNodes(func(member *node) bool { return member.region != 0 && member != gateway })...)
-		time.Sleep(5 * time.Second)
-		_, violation = cluster.listVideos(gateway, 100)
-	})
-	knownbug.ExpectFailure(t, violation)
 }

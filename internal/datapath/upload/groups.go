@@ -85,14 +85,12 @@ func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.F
 }
 
 // sampleGroup returns a group that is usable without the nodes of avoided and those that were full within maxFullAge,
-// or else the last group sampled. A group with a backlog of aborts is not usable. One with an unregistered holder is the last
-// choice, because that holder counts as a failed machine.
+// or else the last group sampled. A group with a backlog of aborts is not usable.
 func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.Failures) (sampled destination) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
 	view := sampler.network.GetView()
 	gateway, hasAbortBacklog := view.Self, false
-	var fallback destination
 	for sampleCount := 0; sampled.targets == 0 && sampleCount < maxSampleCount; sampleCount++ {
 		if sampleCount == cellSampleCount {
 			gateway = clustermap.NoNode
@@ -100,25 +98,14 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 		sampled = selectDestination(view, view.SampleUploadGroup(gateway, sampler.random), func(node clustermap.NodeIndex) bool {
 			fullAt, wasFull := sampler.fullAt[node]
 			_, isAvoided := avoided[node]
-			return isAvoided || view.Nodes[node].IsUnregistered || wasFull && time.Since(fullAt) < maxFullAge
+			return isAvoided || view.Nodes[node].IsJoining || wasFull && time.Since(fullAt) < maxFullAge
 		})
 		if sampled.targets != 0 && sampler.aborts.hasBacklog(sampled.group) {
 			sampled.targets, hasAbortBacklog = 0, true
 		}
-		if sampled.targets != 0 && hasUnregisteredHolder(view.Map, sampled.group) {
-			fallback = sampled
-			sampled.targets = 0
-		}
-	}
-	if sampled.targets == 0 && fallback.targets != 0 {
-		sampled = fallback
 	}
 	sampled.hasAbortBacklog = hasAbortBacklog
 	return sampled
-}
-
-func hasUnregisteredHolder(clusterMap *clustermap.Map, group uint32) bool {
-	return slices.ContainsFunc(clusterMap.Groups[group].Slots, func(slot clustermap.Slot) bool { return clusterMap.Nodes[slot.Node].IsUnregistered })
 }
 
 // hasFullTarget reports whether a target of drawn had no room or no working disk within fullNodeRetention.

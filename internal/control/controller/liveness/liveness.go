@@ -177,7 +177,7 @@ func IsDrained(current *clustermap.Map, node clustermap.NodeIndex) bool {
 
 // findMassFailures returns the regions whose silent machines are too many for independent failures.
 // Machines that are already down count towards half of a region, so a region is not reassigned one
-// machine at a time either. Two such regions suggest that the leader is cut off, and stop all three.
+// machine at a time either. Silent nodes that are drained or have yet to join count for nothing. Two such regions suggest that the leader is cut off, and stop all three.
 func findMassFailures(current *clustermap.Map, responsive NodeSet) [clustermap.RegionCount]bool {
 	type machineState struct {
 		region                     int
@@ -186,7 +186,8 @@ func findMassFailures(current *clustermap.Map, responsive NodeSet) [clustermap.R
 	machines := make([]machineState, len(current.Machines))
 	for index, node := range current.Nodes {
 		isResponsive := responsive.Has(clustermap.NodeIndex(index))
-		if node.State == clustermap.StateRemoved || !isResponsive && IsDrained(current, clustermap.NodeIndex(index)) {
+		isUnused := node.IsJoining && len(current.GetNodeGroups(clustermap.NodeIndex(index))) == 0 || IsDrained(current, clustermap.NodeIndex(index))
+		if node.State == clustermap.StateRemoved || !isResponsive && isUnused {
 			continue
 		}
 		machine := &machines[node.Machine]

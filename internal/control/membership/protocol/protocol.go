@@ -76,7 +76,7 @@ type Heartbeat struct {
 	UploadCount int64 `json:"upload_count,omitempty"`
 	// WasRefused is true if a peer has refused it since its last heartbeat. The controller then dials its address again.
 	WasRefused bool `json:"was_refused,omitempty"`
-	// DiskID becomes the clustermap.Node.DiskID if the node is unregistered. Release 0.6.0 omits it if it needs no such proof.
+	// DiskID becomes the clustermap.Node.DiskID if the node is joining. Release 0.6.0 omits it if it needs no such proof.
 	DiskID uint64 `json:"disk_id,omitempty"`
 	// Proposal is set while the map does not name the sender's disks, unless they are superseded.
 	Proposal *clustermap.IdentityProposal `json:"proposal,omitempty"`

@@ -56,7 +56,7 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"registration: an acknowledgement needs it", "internal/core/clustermap/identity.go",
-			"case entry.IsUnregistered || ", "case ",
+			"case entry.IsJoining || ", "case ",
 			"TestUnregisteredNodeAcknowledgesNoRecord",
 		},
 		{

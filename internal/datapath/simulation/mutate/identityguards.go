@@ -29,8 +29,8 @@ func listIdentityGuards() []guard {
 			"TestReplacementIsRefilledButCountsOnlyAfterItsCommit",
 		},
 		{
-			"identity: a whole fault budget needs it", "internal/datapath/localstore/registration.go",
-			"table.network.GetView().CheckIdentity() != nil || ", "",
+			"identity: a whole fault budget needs it", "internal/api/status/status.go",
+			" || node.IsUncommitted", "",
 			"TestReplacementIsRefilledButCountsOnlyAfterItsCommit",
 		},
 		{
@@ -47,6 +47,21 @@ func listIdentityGuards() []guard {
 			"identity: the finalization raises the version of every group", "internal/core/clustermap/format.go",
 			"!m.AllowsFormat(FormatVersion4) && next.AllowsFormat(FormatVersion4)", "false",
 			"TestFinalizationGivesEveryNodeAnIdentity",
+		},
+		{
+			"joining: an added node gets no slot before its start", "internal/core/placement/joining.go",
+			"next.Nodes[index].IsJoining = region != rebuiltRegion", "_, _ = index, region",
+			"TestUnstartedReplacementOfFailedNodeUsesNoFaultBudget",
+		},
+		{
+			"joining: it takes no slot of a failed node", "internal/core/placement/pool.go",
+			"if receiver.isJoining {", "if false {",
+			"TestUnstartedReplacementOfFailedNodeUsesNoFaultBudget",
+		},
+		{
+			"joining: it gets no new group", "internal/core/placement/fill.go",
+			"bool { return m.isJoining }", "bool { return false }",
+			"TestNewGroupsServeOnceTheirNodesJoinWhileOneNeverStarts",
 		},
 	}
 }

@@ -2,8 +2,10 @@ package controller
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
@@ -12,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
-func TestPlanShowsTheMovesThatTheRegistrationStarts(t *testing.T) {
+func TestPlanShowsTheMovesThatTheJoinStarts(t *testing.T) {
 	first, round := membershiptest.CreateMap(t, 5), leaderRound{pollRound: &pollRound{}}
 	for index := range first.Nodes {
 		round.responsive.Add(clustermap.NodeIndex(index))
@@ -40,5 +42,45 @@ func TestPlanShowsTheMovesThatTheRegistrationStarts(t *testing.T) {
 	}
 	if next, err := l.planNextMap(registered, round); next != nil || err != nil {
 		t.Errorf("hasNextMap=%t err=%v for a repeated heartbeat", next != nil, err)
+	}
+}
+
+func TestNodesThatBringGroupsJoinTogether(t *testing.T) {
+	first := membershiptest.CreateMap(t, 5)
+	growth := protocol.ChangeRequest{Grow: true}
+	for _, region := range first.Regions {
+		growth.Add = append(growth.Add, protocol.NewNode{Name: region + "-9", Region: region, Address: region + "-9.invalid:1"})
+	}
+	added, plan, err := planChange(first, growth, &pollRound{})
+	testsupport.RequireSuccess(t, err)
+	if plan.AddedGroupCount == 0 || len(added.Groups) != len(first.Groups) {
+		t.Fatalf("the plan announces groupCount=%d, and adds %d at once", plan.AddedGroupCount, len(added.Groups)-len(first.Groups))
+	}
+	added, _, err = planChange(added, protocol.ChangeRequest{Add: []protocol.NewNode{{Name: "east-10", Region: "east", Address: "east-10.invalid:1"}}}, &pollRound{})
+	testsupport.RequireSuccess(t, err)
+
+	const repairDelay = time.Minute
+	l, startedAt := leader{}, time.Now()
+	for _, step := range []struct {
+		elapsed           time.Duration
+		started, expected []clustermap.NodeIndex // Offsets among the added nodes. The last one brings no groups.
+	}{
+		{0, []clustermap.NodeIndex{0, 3}, []clustermap.NodeIndex{3}},
+		{repairDelay - time.Second, []clustermap.NodeIndex{0, 1}, nil},
+		{repairDelay, []clustermap.NodeIndex{0, 1}, []clustermap.NodeIndex{0, 1}},
+		{repairDelay, []clustermap.NodeIndex{0, 1, 2}, []clustermap.NodeIndex{0, 1, 2}},
+	} {
+		toDiskIDs := func(offsets []clustermap.NodeIndex) map[clustermap.NodeIndex]uint64 {
+			diskIDs := map[clustermap.NodeIndex]uint64{}
+			for _, offset := range offsets {
+				diskIDs[clustermap.NodeIndex(len(first.Nodes))+offset] = 1
+			}
+			return diskIDs
+		}
+		round := leaderRound{pollRound: &pollRound{}, startedAt: startedAt.Add(step.elapsed), repairDelay: repairDelay}
+		round.replies = map[string]pollReply{"east-controller": {DiskIDs: toDiskIDs(step.started)}}
+		if actual := l.selectJoiners(added, round); !maps.Equal(actual, toDiskIDs(step.expected)) {
+			t.Errorf("step=%+v: joiners=%v", step, actual)
+		}
 	}
 }
