@@ -78,6 +78,9 @@ func TestStoredClustersStayReadable(t *testing.T) {
 			cluster, videos := openFixture(t, path)
 			checkStoredCluster(t, cluster, videos)
 			finalizeUpgrade(t, cluster)
+			if getFixtureName(path) == "format-3" {
+				checkHeadBackfill(t, cluster, videos)
+			}
 			cluster.Demote(cluster.Upload([]byte("a new video")))
 			cluster.Run("cluster", "pause-demotion", "--yes")
 		})

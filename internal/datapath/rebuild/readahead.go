@@ -14,7 +14,7 @@ import (
 const (
 	// sliceChunks is 1 MiB: what a gateway asks for at once, a CDN's slice, and the longest prefetch of a player.
 	sliceChunks = 4
-	// maxShortVideoChunks is the longest rest of a view that is fetched at once, whatever its rate.
+	// maxShortVideoChunks is the longest view that is fetched at once, whatever its rate.
 	maxShortVideoChunks = 2 * sliceChunks
 	// maxLookaheadChunks, rounded up to a range, lets the resolver move 12 MiB per cross-region round trip.
 	maxLookaheadChunks = 5 * wire.MaxRangeChunks / 2
@@ -79,7 +79,7 @@ func (progress *viewProgress) addRequest(request *wire.ReadChunksRequest, now ti
 		fetchEnd = getRangeEnd(end + lookahead - 1)
 	case progress.isSliced: // The client has no socket buffer that would hide the round trip of its next slice.
 		fetchEnd = max(fetchEnd, min(limit, end+sliceChunks)+sliceChunks)
-	case limit-first <= maxShortVideoChunks, isSelectedRange && limit-first <= wire.MaxRangeChunks:
+	case limit-progress.firstChunk <= maxShortVideoChunks, isSelectedRange && limit-first <= wire.MaxRangeChunks:
 		fetchEnd = limit
 	case request.Range.Count == 1 && takenCount == 0: // A socket buffer takes this chunk, so the next range follows at once.
 		fetchEnd = (end/sliceChunks + 1) * sliceChunks
