@@ -20,9 +20,11 @@ type attemptResult struct {
 // openHedgedResponse sends r to a second endpoint when package latency says so, and returns the first result that needs no retry.
 func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt, error) {
 	c, results := f.client, make(chan attemptResult, 2)
+	// A proxy that has relayed an interim response can no longer repeat a refused read in another region.
+	isTimed := f.retryAfterCount == 0
 	startAttempt := func(index int) *attempt {
 		started, r := c.newAttempt(ctx, f.set.endpoints[index]), f.addressRequest(r, index)
-		r.isTimed = true
+		r.isTimed = isTimed
 		go func() {
 			opened, err := started.openResponse(r)
 			results <- attemptResult{opened, err, index}
@@ -37,7 +39,7 @@ func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt,
 		case result := <-results:
 			return result.attempt, result.err
 		case <-time.After(delay):
-			hedgeIndex, delay = watch.CheckHedge(first.isProcessing.Load(), c.getElapsed())
+			hedgeIndex, delay = watch.CheckHedge(!isTimed || first.isProcessing.Load(), c.getElapsed())
 		}
 	}
 	f.hasHedged, r.isHedge = true, true

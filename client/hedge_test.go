@@ -125,6 +125,20 @@ func TestSlowNodeIsAvoidedUntilItRecovers(t *testing.T) {
 	})
 }
 
+func TestRetryAfterARefusalAsksForNoInterimResponse(t *testing.T) {
+	id, _ := videotest.GenerateVideo(1, 0, 10)
+	c := newTestClient(t, simulatedEndpoints, Options{MaxAttempts: 2, Transport: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+		if !isVideoRequest(request) {
+			writer.WriteHeader(http.StatusNotFound)
+		} else if request.Header.Get(httputil.InterimField) != "" {
+			httputil.WriteProblem(writer, http.StatusServiceUnavailable, "the region is isolated")
+		}
+	})})
+	if _, err := c.Stat(t.Context(), id.String()); err != nil {
+		t.Error(err)
+	}
+}
+
 // Every response is late by the same time, as it is for a client whose own link or cores stall.
 func TestClientDoesNotHedgeItsOwnStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
