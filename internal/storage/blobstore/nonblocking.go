@@ -35,18 +35,24 @@ func (store *DiskStore) TryGetReplicaEntry(id videoid.ID) (result Entry, isKnown
 	return result, !store.isClosed.Load()
 }
 
-// TryReadPayload implements Store. It tries only the volume that a write prefers.
+// TryReadPayload implements Store.
 func (store *DiskStore) TryReadPayload(key Key, profile uint32, destination []byte) (isRead bool) {
 	set, err := store.getVolumes()
 	if err != nil || len(destination) == 0 || len(destination) > videoid.SmallBytes {
 		return false
 	}
-	volume := set.volumes[set.getVolumeIndex(&key.ID, key.Kind, 0)]
-	if !volume.isHealthy() || volume.checkReadable() != nil {
-		return false
+	for rank := range set.volumes {
+		if volume := set.volumes[set.getVolumeIndex(&key.ID, key.Kind, rank)]; volume.isHealthy() {
+			if record, isFound := volume.index.tryFindRecord(&key, profile); isFound {
+				return record.profile == profile && volume.tryReadPayload(&key, record, destination)
+			}
+		}
 	}
-	record, isFound := volume.index.tryFindRecord(&key, profile)
-	if !isFound || record.profile != profile || int(record.payloadBytes) != len(destination) {
+	return false
+}
+
+func (volume *volume) tryReadPayload(key *Key, record location, destination []byte) (isRead bool) {
+	if volume.checkReadable() != nil || int(record.payloadBytes) != len(destination) {
 		return false
 	}
 	name, payload := volume.locatePayload(&key.ID, record)

@@ -66,3 +66,24 @@ func TestTryReadPayloadReturnsOnlyWholeVerifiedPayloads(t *testing.T) {
 		harness.expectTryRead(record, false)
 	}
 }
+
+// Release 0.6.0 chose other volumes, and so does a store with another list of disks.
+func TestRecordsOutsideTheirPreferredVolumeAreRead(t *testing.T) {
+	t.Parallel()
+	harness := newDiskHarness(t, func(options *blobstore.Options) {
+		options.CapacityDirectories = append(options.CapacityDirectories, t.TempDir(), t.TempDir())
+	})
+	var records []blobstore.Record
+	for index := range 20 {
+		records = append(records, storetest.NewRecord(index, blobstore.KindFragment, 500))
+	}
+	storetest.PutRecords(t, harness, records...)
+	harness.restartWith(func() {
+		directories := harness.options.CapacityDirectories
+		harness.options.CapacityDirectories = append(directories[1:], directories[0])
+	})
+	storetest.ExpectRecords(t, harness, records...)
+	for _, record := range records {
+		harness.expectTryRead(record, hasCachestat())
+	}
+}

@@ -1,6 +1,12 @@
 package blobstore
 
-import "github.com/coralreel/coralreel/internal/core/videoid"
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
 
 // volumeList is the Inventory of some volumes.
 type volumeList []*volume
@@ -10,13 +16,17 @@ type volumeList []*volume
 type volumeSet struct {
 	volumes   volumeList
 	fastCount int
+	salt      uint64 // A hash of the node's name.
 	// unloggedVolume is set only for the scan of a join. Its drops are not logged, and a checkpoint makes them durable.
 	unloggedVolume *volume
 }
 
 // getVolumeIndex returns the index of the volume with the given rank in the order in which volumes are tried for a
-// record: the kind's own class first, rotated by the video's hash. Writes and reads use the same order, so the
-// first lookup usually hits, however many disks there are.
+// record, the kind's own class first. Writes and reads use the same order, so the first lookup usually hits. A read
+// tries every volume, and so also finds a record that was written in another order.
+//
+// The order depends on the inventory bucket, which repair reads as a whole, and on the node. So the buckets of a failed
+// disk are on all disks of the other holders, and their second choices are all the remaining disks of this node.
 func (set *volumeSet) getVolumeIndex(id *videoid.ID, kind Kind, rank int) int {
 	type class struct{ start, count int }
 	own, other := class{set.fastCount, len(set.volumes) - set.fastCount}, class{0, set.fastCount}
@@ -26,7 +36,17 @@ func (set *volumeSet) getVolumeIndex(id *videoid.ID, kind Kind, rank int) int {
 	if rank >= own.count {
 		own, rank = other, rank-own.count
 	}
-	return own.start + (int(id.GetHash()>>40)+rank)%own.count
+	if own.count == 1 {
+		return own.start
+	}
+	var bucketKey [8]byte
+	binary.LittleEndian.PutUint64(bucketKey[:], set.salt^(uint64(id.GetGroup())*BucketCount+uint64(id.GetBucket())))
+	hash := xxhash.Sum64(bucketKey[:])
+	offset := int(hash >> 40)
+	if rank > 0 {
+		offset += 1 + (int(hash&(1<<24-1))+rank)%(own.count-1)
+	}
+	return own.start + offset%own.count
 }
 
 func (set *volumeSet) countCommits() (commitCount uint64) {
