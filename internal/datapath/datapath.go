@@ -190,7 +190,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
 		Network: network, Local: node.Local, Pins: node.Pins, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
-		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
+		HasMemoryShortage: node.Gate.HasMemoryShortage,
+		BytesPerSecond:    options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
 		Freshness: tracker, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	peer.HandleOnLoop(network, wire.Ping, node.handlePing)

@@ -70,6 +70,7 @@ type Store struct {
 
 	headLayout      atomic.Pointer[head.Layout]
 	tombstoneWrites *semaphore.Weighted
+	loads           chan struct{} // It has an element for each running loadShards.
 	fragmentIndexes fragmentIndexTable
 	runningDrops    sync.Map // The lease of each drop in progress, by a pointer to its keys.
 	runningWrites   sync.Map // The ID of each WriteUnlessCommitted in progress, by a channel that its end closes.
@@ -85,6 +86,7 @@ func Open(options Options) (*Store, error) {
 	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable(options.Clock)}
 	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
 	local.tombstoneWrites = semaphore.NewWeighted(maxTombstoneWriteCount)
+	local.loads = make(chan struct{}, maxLoadCount)
 	local.lostAt.Store(new(time.Now()))
 	local.SetHeadLayout(options.HeadLayout)
 	local.retryLog.Interval = time.Minute

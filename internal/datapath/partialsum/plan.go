@@ -30,14 +30,30 @@ func choosePlan(clusterMap *clustermap.Map, task Task, region, preferredRegion i
 	return best, best.crossingCount < decodeCrossingCount || task.ID.GetChunkCount() == 1
 }
 
-// buildPlan takes all sources of region, then those of remoteRegion, which cross as one sum per target, and then
-// those of the third region, which cross whole. If most of the rest lie in the third region, that sums them instead.
+// choosePlanAroundBusySlots is choosePlan without the sources in busySlots, unless more than maxExtraCrossingCount
+// further fragments would then cross between regions.
+func choosePlanAroundBusySlots(clusterMap *clustermap.Map, task Task, region, preferredRegion int,
+	busySlots clustermap.SlotSet, maxExtraCrossingCount int,
+) (best plan, isUseful bool) {
+	if best, isUseful = choosePlan(clusterMap, task, region, preferredRegion); best.sources&busySlots == 0 || !isUseful {
+		return best, isUseful
+	}
+	task.Sources &^= busySlots
+	if other, isUseful := choosePlan(clusterMap, task, region, preferredRegion); isUseful && other.crossingCount <= best.crossingCount+maxExtraCrossingCount {
+		return other, true
+	}
+	return best, true
+}
+
+// buildPlan takes all sources of remoteRegion, which cross as one sum per target, then those of region, whose disks
+// take part in every plan, and then those of the third region, which cross whole. If most of the rest lie in the third
+// region, that sums them instead.
 func buildPlan(clusterMap *clustermap.Map, task Task, region, remoteRegion int) plan {
 	group := task.ID.GetGroup()
 	result, thirdRegion := plan{remoteRegion: remoteRegion, relayRegion: region}, getThirdRegion(region, remoteRegion)
 	// The group rotates the choice, so that all holders share the reads, and a batch needs few coefficients.
 	rotation := int(group) % clusterMap.GetWidth(group)
-	for _, sourceRegion := range [...]int{region, remoteRegion, thirdRegion} {
+	for _, sourceRegion := range [...]int{remoteRegion, region, thirdRegion} {
 		for position := range clusterMap.GetWidth(group) {
 			slot := sourceRegion*clusterMap.GetWidth(group) + (position+rotation)%clusterMap.GetWidth(group)
 			if task.Sources.Has(slot) && !task.Targets.Has(slot) && result.sources.Count() <= clusterMap.GetDataFragmentCount(group) {

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,23 @@ import (
 )
 
 const (
-	// maxCallBytes bounds the video bytes of one call. A relay holds about half as many in shards.
-	maxCallBytes = 8 << 20
-	// maxConcurrentCalls applies to one Rebuild, and maxConcurrentRelays to the calls that a node serves.
-	maxConcurrentCalls  = 4
-	maxConcurrentRelays = 8
-	readTimeout         = 5 * time.Second
-	relayTimeout        = 3 * readTimeout
+	// MaxCallBytes bounds the sums of one call, and so what it reads from each source. It holds the fragments of eight
+	// mean videos at width 9, which a source reads with one seek if they are adjacent.
+	MaxCallBytes = 5 << 20
+	// maxConcurrentCalls applies to one Rebuild.
+	maxConcurrentCalls = 4
+	// maxRelayedBytes bounds the shards that a node reads for the calls that it serves.
+	maxRelayedBytes = 160 << 20
+	// A busy source answers after maxDiskWait, so only a stalled one reaches readTimeout.
+	maxDiskWait  = readTimeout / 2
+	readTimeout  = 5 * time.Second
+	relayTimeout = 3 * readTimeout
+	// A call that meets a busy node is repeated, because a decode would take as much of the same disks' time. Each
+	// repetition has a quarter of the ranges, from maxCallRangeCount on, and accepts one more crossing fragment to avoid that node.
+	maxAttemptCount   = 8
+	maxCallRangeCount = 64
+	// busyPeriod is the time for which plans avoid a busy node.
+	busyPeriod = 2 * readTimeout
 )
 
 // Task asks for the fragments of Targets, which are in this node's region. Sources have their own fragments.
@@ -43,41 +54,76 @@ type Task struct {
 
 // Rebuilder rebuilds fragments for this node, and is a relay for the others. It is safe for concurrent use.
 type Rebuilder struct {
-	network *peer.Network
-	logger  *slog.Logger
-	relays  *semaphore.Weighted
+	network      *peer.Network
+	logger       *slog.Logger
+	relayedBytes *semaphore.Weighted
+	busySince    sync.Map // From clustermap.NodeIndex to the time.Time of its latest busy answer.
 }
 
 // NewRebuilder returns a Rebuilder, and registers its handler.
 func NewRebuilder(network *peer.Network, logger *slog.Logger) *Rebuilder {
-	rebuilder := &Rebuilder{network: network, logger: logger, relays: semaphore.NewWeighted(maxConcurrentRelays)}
+	rebuilder := &Rebuilder{network: network, logger: logger, relayedBytes: semaphore.NewWeighted(maxRelayedBytes)}
 	peer.Handle(network, wire.SumShards, rebuilder.handleSumShards)
 	return rebuilder
 }
 
 // output collects the ranges of one task.
 type output struct {
+	task               Task
 	fragments          erasure.SummedFragments
 	verifiedChunkCount atomic.Int64
 }
 
-// call is the ranges that one pair of relays sums. outputs[i] receives request.Ranges[i].
+// pendingRange is a range that output still needs.
+type pendingRange struct {
+	wire.ChunkRange
+	output *output
+}
+
+// call is the ranges that one pair of relays sums. ranges is parallel to request.Ranges.
 type call struct {
 	request     wire.SumShardsRequest
 	relayRegion int
-	outputs     []*output
+	ranges      []pendingRange
 	sizeBytes   int64
+	// busyRanges is the result: the ranges that failed while a node was busy.
+	busyRanges []pendingRange
+}
+
+// IsUseful reports whether task has a plan for partial sums that is better than a decode.
+func IsUseful(view peer.View, task Task) bool {
+	_, isUseful := choosePlan(view.Map, task, view.Region, (view.Region+1)%clustermap.RegionCount)
+	return isUseful
 }
 
 // Rebuild returns the verified fragments of each task. An element is nil if its video must be decoded instead.
 func (rebuilder *Rebuilder) Rebuild(ctx context.Context, view peer.View, tasks []Task) []erasure.SummedFragments {
 	outputs := make([]output, len(tasks))
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
-	for _, planned := range rebuilder.planCalls(view, tasks, outputs) {
-		calls.Go(func() error { rebuilder.runCall(ctx, view, planned); return nil })
+	var pending []pendingRange
+	for index, task := range tasks {
+		if !IsUseful(view, task) {
+			continue
+		}
+		outputs[index].task, outputs[index].fragments = task, view.GetCodec(task.ID.GetGroup()).NewSummedFragments(task.ID, uint64(task.Targets))
+		for chunkRange := range wire.SplitVideo(task.ID) {
+			pending = append(pending, pendingRange{chunkRange, &outputs[index]})
+		}
 	}
-	_ = calls.Wait() // Each outcome is in outputs.
+	// Repetitions keep the region, whose sources may have loaded the ranges by then.
+	preferredRegion := (view.Region + 1 + rand.N(clustermap.RegionCount-1)) % clustermap.RegionCount
+	for attempt := 0; attempt < maxAttemptCount && len(pending) > 0 && ctx.Err() == nil; attempt++ {
+		var running errgroup.Group
+		running.SetLimit(max(1, maxConcurrentCalls>>attempt))
+		calls := rebuilder.planCalls(view, pending, preferredRegion, attempt)
+		for _, planned := range calls {
+			running.Go(func() error { rebuilder.runCall(ctx, view, planned); return nil })
+		}
+		_ = running.Wait() // Each outcome is in outputs and in calls.
+		pending = nil
+		for _, finished := range calls {
+			pending = append(pending, finished.busyRanges...)
+		}
+	}
 	results := make([]erasure.SummedFragments, len(tasks))
 	for index, task := range tasks {
 		if outputs[index].verifiedChunkCount.Load() == int64(task.ID.GetChunkCount()) {
@@ -87,46 +133,61 @@ func (rebuilder *Rebuilder) Rebuild(ctx context.Context, view peer.View, tasks [
 	return results
 }
 
-func (rebuilder *Rebuilder) planCalls(view peer.View, tasks []Task, outputs []output) (calls []*call) {
-	preferredRegion := (view.Region + 1 + rand.N(clustermap.RegionCount-1)) % clustermap.RegionCount
+func (rebuilder *Rebuilder) isBusy(node clustermap.NodeIndex) bool {
+	since, exists := rebuilder.busySince.Load(node)
+	return exists && time.Since(since.(time.Time)) < busyPeriod
+}
+
+func (rebuilder *Rebuilder) planCalls(view peer.View, ranges []pendingRange, preferredRegion, attempt int) (calls []*call) {
 	var latestCalls [clustermap.RegionCount][clustermap.RegionCount]*call
-	for index, task := range tasks {
-		chosen, isUseful := choosePlan(view.Map, task, view.Region, preferredRegion)
-		if !isUseful {
-			continue
-		}
-		outputs[index].fragments = view.GetCodec(task.ID.GetGroup()).NewSummedFragments(task.ID, uint64(task.Targets))
-		for chunkRange := range wire.SplitVideo(task.ID) {
-			current := latestCalls[chosen.remoteRegion][chosen.relayRegion]
-			if current == nil || current.sizeBytes+chunkRange.GetSizeBytes() > maxCallBytes {
-				current = &call{request: wire.SumShardsRequest{RemoteRegion: chosen.remoteRegion}, relayRegion: chosen.relayRegion}
-				calls, latestCalls[chosen.remoteRegion][chosen.relayRegion] = append(calls, current), current
+	for _, pending := range ranges {
+		task, group := pending.output.task, pending.ID.GetGroup()
+		var busySlots clustermap.SlotSet
+		for slot := range task.Sources.All() {
+			if rebuilder.isBusy(view.GetNode(group, slot)) {
+				busySlots = busySlots.With(slot)
 			}
-			current.request.Ranges = append(current.request.Ranges, wire.SumRange{
-				ID: task.ID, FirstChunk: chunkRange.First, ChunkCount: chunkRange.Count, Sources: chosen.sources, Targets: task.Targets,
-			})
-			current.outputs, current.sizeBytes = append(current.outputs, &outputs[index]), current.sizeBytes+chunkRange.GetSizeBytes()
 		}
+		chosen, _ := choosePlanAroundBusySlots(view.Map, task, view.Region, preferredRegion, busySlots, attempt)
+		_, shardBytes := view.GetCodec(group).GetShardRange(task.ID, pending.First, pending.Count)
+		sizeBytes := shardBytes * int64(task.Targets.Count())
+		current := latestCalls[chosen.remoteRegion][chosen.relayRegion]
+		if current == nil || current.sizeBytes+sizeBytes > MaxCallBytes || len(current.ranges) >= maxCallRangeCount>>(2*attempt) {
+			current = &call{request: wire.SumShardsRequest{RemoteRegion: chosen.remoteRegion}, relayRegion: chosen.relayRegion}
+			calls, latestCalls[chosen.remoteRegion][chosen.relayRegion] = append(calls, current), current
+		}
+		current.request.Ranges = append(current.request.Ranges, wire.SumRange{
+			ID: task.ID, FirstChunk: pending.First, ChunkCount: pending.Count, Sources: chosen.sources, Targets: task.Targets,
+		})
+		current.ranges, current.sizeBytes = append(current.ranges, pending), current.sizeBytes+sizeBytes
 	}
 	return calls
 }
 
 func (rebuilder *Rebuilder) runCall(ctx context.Context, view peer.View, planned *call) {
-	localRelay, remoteRelay := chooseRelay(view, planned.relayRegion), chooseRelay(view, planned.request.RemoteRegion)
+	localRelay, remoteRelay := ChooseRelay(view, planned.relayRegion), ChooseRelay(view, planned.request.RemoteRegion)
 	if localRelay == clustermap.NoNode || remoteRelay == clustermap.NoNode {
 		return
 	}
 	requests := peer.BuildRequests([]clustermap.NodeIndex{localRelay, remoteRelay}, &planned.request)
-	sums := map[clustermap.NodeIndex][]wire.PartialSum{}
+	sums, hasBusyNode := map[clustermap.NodeIndex][]wire.PartialSum{}, false
 	for reply := range peer.Broadcast(ctx, view, wire.SumShards, requests, peer.Options{Class: rpc.ClassBulk, Timeout: relayTimeout}) {
-		if reply.Err != nil || len(reply.Response.Sums) != len(planned.outputs) {
+		if reply.Err != nil || len(reply.Response.Sums) != len(planned.ranges) {
 			return
 		}
 		sums[reply.Node] = reply.Response.Sums
+		for _, node := range reply.Response.BusyNodes {
+			if hasBusyNode = true; int(node) < len(view.Nodes) {
+				rebuilder.busySince.Store(node, time.Now())
+			}
+		}
 	}
 	for index, sumRange := range planned.request.Ranges {
-		local, remote, destination := sums[localRelay][index], sums[remoteRelay][index], planned.outputs[index]
+		local, remote, destination := sums[localRelay][index], sums[remoteRelay][index], planned.ranges[index].output
 		if len(local.Sum) == 0 || len(remote.Sum) == 0 {
+			if hasBusyNode {
+				planned.busyRanges = append(planned.busyRanges, planned.ranges[index])
+			}
 			continue
 		}
 		codec := view.GetCodec(sumRange.ID.GetGroup())
@@ -139,8 +200,8 @@ func (rebuilder *Rebuilder) runCall(ctx context.Context, view peer.View, planned
 	}
 }
 
-// chooseRelay returns a random usable node of this node's cell in region, or clustermap.NoNode.
-func chooseRelay(view peer.View, region int) clustermap.NodeIndex {
+// ChooseRelay returns a random usable node of this node's cell in region, or clustermap.NoNode.
+func ChooseRelay(view peer.View, region int) clustermap.NodeIndex {
 	nodes := slices.DeleteFunc(slices.Clone(view.GetCellNodes(view.Nodes[view.Self].Cell, region)), func(node clustermap.NodeIndex) bool {
 		return !view.IsResponsive(node) || view.IsStalled(node) || !view.IsConnected(node)
 	})

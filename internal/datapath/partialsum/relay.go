@@ -17,19 +17,22 @@ type sourceReads struct {
 	requests map[clustermap.NodeIndex]*wire.ReadShardsRequest
 	// rangeIndexes has, for each element of a request, the index of the wire.SumRange that needs it.
 	rangeIndexes map[clustermap.NodeIndex][]int
+	sizeBytes    int64 // Of all shards.
 }
 
-func (reads sourceReads) addRead(view peer.View, rangeIndex int, chunkRange wire.ChunkRange, source int) {
+func (reads *sourceReads) addRead(view peer.View, rangeIndex int, chunkRange wire.ChunkRange, source int) {
 	node := view.GetNode(chunkRange.ID.GetGroup(), source)
 	if reads.requests[node] == nil {
-		reads.requests[node] = &wire.ReadShardsRequest{Priority: wire.PriorityBackground}
+		reads.requests[node] = &wire.ReadShardsRequest{Priority: wire.PriorityBackground, MaxDiskWait: maxDiskWait}
 	}
+	_, shardBytes := view.GetCodec(chunkRange.ID.GetGroup()).GetShardRange(chunkRange.ID, chunkRange.First, chunkRange.Count)
+	reads.sizeBytes += shardBytes
 	reads.requests[node].Ranges = append(reads.requests[node].Ranges, wire.ShardRange{Range: chunkRange, Fragment: source})
 	reads.rangeIndexes[node] = append(reads.rangeIndexes[node], rangeIndex)
 }
 
 func planReads(view peer.View, request *wire.SumShardsRequest) (sourceReads, error) {
-	reads := sourceReads{map[clustermap.NodeIndex]*wire.ReadShardsRequest{}, map[clustermap.NodeIndex][]int{}}
+	reads := sourceReads{requests: map[clustermap.NodeIndex]*wire.ReadShardsRequest{}, rangeIndexes: map[clustermap.NodeIndex][]int{}}
 	isRemote := view.Region == request.RemoteRegion
 	for index, sumRange := range request.Ranges {
 		id := sumRange.ID
@@ -54,19 +57,22 @@ func planReads(view peer.View, request *wire.SumShardsRequest) (sourceReads, err
 
 func (rebuilder *Rebuilder) handleSumShards(ctx context.Context, _ peer.Origin, request *wire.SumShardsRequest,
 ) (*wire.SumShardsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-	defer cancel()
 	view := rebuilder.network.GetView()
 	reads, err := planReads(view, request)
-	if err == nil {
-		err = rebuilder.relays.Acquire(ctx, 1)
-	}
 	if err != nil {
 		return nil, err
 	}
-	defer rebuilder.relays.Release(1)
-	sums, hasFailed := rebuilder.sumSources(ctx, view, request.Ranges, reads)
-	response := &wire.SumShardsResponse{Sums: make([]wire.PartialSum, len(sums))}
+	response := &wire.SumShardsResponse{Sums: make([]wire.PartialSum, len(request.Ranges))}
+	queueCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	reservedBytes := min(reads.sizeBytes, maxRelayedBytes)
+	if rebuilder.relayedBytes.Acquire(queueCtx, reservedBytes) != nil {
+		response.BusyNodes = []clustermap.NodeIndex{view.Self}
+		return response, nil
+	}
+	defer rebuilder.relayedBytes.Release(reservedBytes)
+	sums, hasFailed, busyNodes := sumSources(ctx, view, request.Ranges, reads)
+	response.BusyNodes = busyNodes
 	for index, sum := range sums {
 		if view.Region == request.RemoteRegion {
 			sum = sum.DigestControl()
@@ -79,8 +85,8 @@ func (rebuilder *Rebuilder) handleSumShards(ctx context.Context, _ peer.Origin, 
 }
 
 // sumSources adds the shards of each holder as they arrive, and releases them.
-func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, ranges []wire.SumRange, reads sourceReads,
-) (sums []erasure.PartialSum, hasFailed []bool) {
+func sumSources(ctx context.Context, view peer.View, ranges []wire.SumRange, reads sourceReads,
+) (sums []erasure.PartialSum, hasFailed []bool, busyNodes []clustermap.NodeIndex) {
 	sums, hasFailed = make([]erasure.PartialSum, len(ranges)), make([]bool, len(ranges))
 	summers, summersByCodec := make([]*erasure.Summer, len(ranges)), map[*erasure.Codec]*erasure.Summer{}
 	for index, sumRange := range ranges {
@@ -93,6 +99,9 @@ func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, rang
 	for reply := range peer.Broadcast(ctx, view, wire.ReadShards, reads.requests, peer.Options{Class: rpc.ClassBulk, Timeout: readTimeout}) {
 		parts := reads.requests[reply.Node].Ranges
 		isAnswered := reply.Err == nil && len(reply.Response.Results) == len(parts)
+		if isAnswered && reply.Response.Results[0].Status == wire.StatusOverloaded {
+			busyNodes = append(busyNodes, reply.Node)
+		}
 		for position, index := range reads.rangeIndexes[reply.Node] {
 			if !isAnswered || reply.Response.Results[position].Status != wire.StatusOK {
 				hasFailed[index] = true
@@ -108,5 +117,5 @@ func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, rang
 			reply.Response.Release()
 		}
 	}
-	return sums, hasFailed
+	return sums, hasFailed, busyNodes
 }

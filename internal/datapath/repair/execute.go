@@ -7,27 +7,18 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/partialsum"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const (
-	// maxBatchTaskCount keeps each burst of rebuilds short beside client reads.
-	maxBatchTaskCount = 64
-	// maxInFlightBytes bounds the records of the running batches. At the default rate it lasts 0.3 s, which is
-	// a few round trips between regions. A batch counts as at least minBatchBytes, so at most 16 run.
-	maxInFlightBytes = 48 << 20
-	minBatchBytes    = maxInFlightBytes / 16
-	// minTaskBytes keeps the small records in flight to three batches, so that a more urgent loss overtakes them soon.
-	minTaskBytes = maxInFlightBytes / (3 * maxBatchTaskCount)
-)
+// maxBatchTaskCount keeps each burst of rebuilds short beside client reads.
+const maxBatchTaskCount = 64
 
 // writeResult is the outcome of writing the records of one task.
 type writeResult struct {
@@ -47,7 +38,6 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 	}
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
 	for rank, margin := 0, 0; len(pending) > 0; {
 		var batch []*task
 		batch, pending = cutTaskBatch(pending, view.GetCodec, int64(repairer.limiter.Load().Burst()))
@@ -57,15 +47,18 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 			batches.Wait()
 			rank, margin = batch[0].rank, batch[0].margin
 		}
-		costBytes := min(max(countWrittenBytes(view.GetCodec, batch), int64(len(batch))*minTaskBytes, minBatchBytes), maxInFlightBytes/3)
-		if inFlightBytes.Acquire(ctx, costBytes) != nil {
+		costBytes := repairer.window.reserveBytes(ctx, batch, countWrittenBytes(view.GetCodec, batch))
+		if ctx.Err() != nil {
 			return
 		}
 		batch = repairer.selectDueTasks(view, current, batch)
-		repairer.waitForBudget(ctx, len(batch), countWrittenBytes(view.GetCodec, batch))
+		writtenBytes := countWrittenBytes(view.GetCodec, batch)
+		repairer.waitForBudget(ctx, len(batch), writtenBytes)
 		batches.Go(func() {
-			defer inFlightBytes.Release(costBytes)
-			repairer.executeBatch(ctx, view, batch)
+			defer repairer.window.releaseBytes(costBytes)
+			if startedAt := time.Now(); repairer.executeBatch(ctx, view, batch) {
+				repairer.window.recordLatency(costBytes, writtenBytes, time.Since(startedAt), repairer.HasMemoryShortage())
+			}
 		})
 	}
 }
@@ -73,7 +66,11 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 // cutTaskBatch returns a prefix of tasks with one kind and rank, and the rest. Unless it is a single
 // task, the prefix writes at most maxWrittenBytes.
 func cutTaskBatch(tasks []*task, getCodec func(group uint32) *erasure.Codec, maxWrittenBytes int64) (batch, rest []*task) {
-	batch, _ = replicate.CutBatch(tasks[:min(len(tasks), maxBatchTaskCount)], func(item *task) videoid.ID { return item.id })
+	if batch = tasks[:min(len(tasks), maxBatchTaskCount)]; batch[0].slots.Count() == 1 && batch[0].sumSources != 0 {
+		maxWrittenBytes = min(maxWrittenBytes, partialsum.MaxCallBytes) // Sums hold no whole video in memory.
+	} else {
+		batch, _ = replicate.CutBatch(batch, func(item *task) videoid.ID { return item.id })
+	}
 	var writtenBytes int64
 	for index, item := range batch {
 		writtenBytes += int64(item.slots.Count()) * getRecordBytes(getCodec, item)
@@ -106,9 +103,10 @@ func (repairer *Repairer) selectDueTasks(view peer.View, current page, batch []*
 	})
 }
 
-func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batch []*task) {
+// executeBatch reports whether it has written any record.
+func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batch []*task) (hasWritten bool) {
 	if len(batch) == 0 {
-		return
+		return false
 	}
 	kind := batch[0].kind
 	write := repairer.rebuildFragments
@@ -132,6 +130,7 @@ func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batc
 		repairer.backlog.suspend(kind)
 	}
 	repairer.repairedBytes.Add(float64(writtenBytes))
+	return writtenBytes > 0
 }
 
 // completeIfObsolete completes a task whose record this node has or no longer needs. After a change of

@@ -48,6 +48,8 @@ type Options struct {
 	Freshness  *freshness.Tracker
 	Replicator *replicate.Replicator
 	Pacer      *admission.Pacer
+	// HasMemoryShortage is that method of admission.Gate.
+	HasMemoryShortage func() bool
 	// BytesPerSecond limits the bytes of the records that this node's repair and handoff write.
 	BytesPerSecond int64
 	ScrubInterval  time.Duration
@@ -69,6 +71,7 @@ type Repairer struct {
 	isBackfilling atomic.Bool // runBackfill is working on the backlog.
 	sums          *partialsum.Rebuilder
 	decodedBytes  *semaphore.Weighted
+	window        *window
 	// scrubIntervalOverride is the last argument of SetScrubInterval, or 0.
 	scrubIntervalOverride atomic.Int64
 
@@ -90,8 +93,8 @@ func NewRepairer(options Options) *Repairer {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	repairer := &Repairer{
-		Options: options,
-		sums:    partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
+		Options: options, window: newWindow(),
+		sums: partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
 		scrubTrigger:   wait.NewTrigger(),
 		repairedCount:  newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),

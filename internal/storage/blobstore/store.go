@@ -218,6 +218,9 @@ type Store interface {
 	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
 	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
 	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
+	// LoadRanges brings ranges of one class into the page cache, with one seek for adjacent ones. It leaves every
+	// error to the reads that follow.
+	LoadRanges(ranges []Range)
 	// TryReadPayload is ReadRange for an event loop. It fills destination with a whole payload of that length, up to
 	// videoid.SmallBytes. It never blocks, and reports false for every other outcome, which ReadRange then has.
 	TryReadPayload(key Key, profile uint32, destination []byte) (isRead bool)

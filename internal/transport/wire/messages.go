@@ -143,6 +143,8 @@ type ReadShardsRequest struct {
 	Priority   Priority
 	// IsHead asks for a head. Ranges then has two elements, for its chunks and for its manifest. It needs format version 4.
 	IsHead bool
+	// MaxDiskWait, if positive, makes the holder load all ranges together. If that takes longer, each has StatusOverloaded.
+	MaxDiskWait time.Duration
 }
 
 // ShardResult carries the shards of one ShardRange.

@@ -3195,8 +3195,8 @@ func (z ReadMode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -3212,6 +3212,7 @@ func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.WantsTrace)
 	o = msgp.AppendUint8(o, uint8(z.Priority))
 	o = msgp.AppendBool(o, z.IsHead)
+	o = msgp.AppendDuration(o, z.MaxDiskWait)
 	return
 }
 
@@ -3311,6 +3312,14 @@ func (z *ReadShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxDiskWait, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxDiskWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3329,7 +3338,7 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += 1 + z.Ranges[za0001].Range.Msgsize() + msgp.IntSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

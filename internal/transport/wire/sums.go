@@ -10,6 +10,7 @@ import (
 //msgp:limit arrays:1048576
 //msgp:replace videoid.ID with:[78]byte
 //msgp:replace clustermap.SlotSet with:uint64
+//msgp:replace clustermap.NodeIndex with:int32
 //msgp:vartuple SumRange SumShardsRequest PartialSum SumShardsResponse
 
 // SumRange is an erasure.SumRange.
@@ -36,4 +37,8 @@ type PartialSum struct {
 }
 
 // SumShardsResponse has one PartialSum per range.
-type SumShardsResponse struct{ Sums []PartialSum }
+type SumShardsResponse struct {
+	Sums []PartialSum
+	// BusyNodes are the sources whose disks had no time for the call, or the relay itself. A later call may succeed.
+	BusyNodes []clustermap.NodeIndex
+}

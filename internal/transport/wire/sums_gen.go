@@ -294,8 +294,8 @@ func (z *SumShardsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SumShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
 	for za0001 := range z.Sums {
 		// array header, size 3
@@ -303,6 +303,10 @@ func (z *SumShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Sums[za0001].Sum)
 		o = msgp.AppendBytes(o, z.Sums[za0001].Control)
 		o = msgp.AppendBytes(o, z.Sums[za0001].Manifest)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BusyNodes)))
+	for za0002 := range z.BusyNodes {
+		o = msgp.AppendInt32(o, int32(z.BusyNodes[za0002]))
 	}
 	return
 }
@@ -423,6 +427,35 @@ func (z *SumShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BusyNodes")
+			return
+		}
+		if zb0007 > z1cf10fb0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.BusyNodes) >= int(zb0007) {
+			z.BusyNodes = (z.BusyNodes)[:zb0007]
+		} else {
+			z.BusyNodes = make([]clustermap.NodeIndex, zb0007)
+		}
+		for za0002 := range z.BusyNodes {
+			{
+				var zb0008 int32
+				zb0008, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BusyNodes", za0002)
+					return
+				}
+				z.BusyNodes[za0002] = clustermap.NodeIndex(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,5 +474,6 @@ func (z *SumShardsResponse) Msgsize() (s int) {
 	for za0001 := range z.Sums {
 		s += 1 + msgp.BytesPrefixSize + len(z.Sums[za0001].Sum) + msgp.BytesPrefixSize + len(z.Sums[za0001].Control) + msgp.BytesPrefixSize + len(z.Sums[za0001].Manifest)
 	}
+	s += msgp.ArrayHeaderSize + (len(z.BusyNodes) * (msgp.Int32Size))
 	return
 }

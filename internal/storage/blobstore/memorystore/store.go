@@ -227,6 +227,9 @@ func (store *Store) reportCorruption(key blobstore.Key) error {
 	return fmt.Errorf("read record: %s: %w", key.GetLabel(), blobstore.ErrCorrupt)
 }
 
+// LoadRanges implements blobstore.Store. Everything is in memory already.
+func (*Store) LoadRanges([]blobstore.Range) {}
+
 // Discard implements blobstore.Store.
 func (store *Store) Discard(key blobstore.Key) error {
 	if err := key.Validate(); err != nil {
