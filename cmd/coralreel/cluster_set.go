@@ -33,7 +33,7 @@ Keys:
   http.drain_period        How long a node still serves after SIGTERM
   http.redirect_reads      Whether an uncached read may get a 307 to its holder
   log.level                debug, info, warn or error
-  repair.bytes_per_second  Limit on the bytes that repair writes on one node
+  repair.bytes_per_second  Limit on the bytes that repair writes on one node, or auto
   repair.delay             How long a node may be down before its slots move
   scrub.interval           Period in which every stored byte is verified
   upload.max_bytes         Largest accepted upload

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -11,16 +12,30 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// burstsPerSecond makes a batch write at most a third of a second's bytes.
-const burstsPerSecond = 3
+const (
+	// burstsPerSecond makes a batch write at most a third of a second's bytes.
+	burstsPerSecond = 3
+	// defaultBytesPerSecond limits the work that restores no redundancy, such as a handoff, if BytesPerSecond is 0.
+	defaultBytesPerSecond = 160 << 20
+)
 
 // SetRate replaces BytesPerSecond, also for the remaining bytes of the work that is waiting. It replaces the limiter,
 // which would otherwise repay the reservations of a high rate at a low one, for hours.
 func (repairer *Repairer) SetRate(bytesPerSecond int64) {
+	repairer.limitsRebuilds.Store(bytesPerSecond > 0)
+	bytesPerSecond = cmp.Or(bytesPerSecond, defaultBytesPerSecond)
 	repairer.limiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond/burstsPerSecond+1)))
 }
 
-// waitForBudget is the only limit on repair, handoff and heads: BytesPerSecond, and less while
+// waitForRebuildBudget is waitForBudget for lost records. Without BytesPerSecond, they take the time that viewers leave
+// in the queues of the disks and on the cores.
+func (repairer *Repairer) waitForRebuildBudget(ctx context.Context, videoCount int, costBytes int64) {
+	if repairer.Pacer.Wait(ctx, videoCount, costBytes); repairer.limitsRebuilds.Load() {
+		repairer.waitForRate(ctx, costBytes)
+	}
+}
+
+// waitForBudget is the limit on handoff and heads: BytesPerSecond, and less while
 // the process waits for cores.
 func (repairer *Repairer) waitForBudget(ctx context.Context, videoCount int, costBytes int64) {
 	repairer.Pacer.Wait(ctx, videoCount, costBytes)

@@ -53,7 +53,7 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 		}
 		batch = repairer.selectDueTasks(view, current, batch)
 		writtenBytes := countWrittenBytes(view.GetCodec, batch)
-		repairer.waitForBudget(ctx, len(batch), writtenBytes)
+		repairer.waitForRebuildBudget(ctx, len(batch), writtenBytes)
 		batches.Go(func() {
 			defer repairer.window.releaseBytes(costBytes)
 			if startedAt := time.Now(); repairer.executeBatch(ctx, view, batch) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/datapath/admission"
 )
 
 func TestNewRateAppliesToWaitingWork(t *testing.T) {
@@ -17,6 +19,22 @@ func TestNewRateAppliesToWaitingWork(t *testing.T) {
 			repairer.waitForRate(t.Context(), 32*(testCase.oldRate/burstsPerSecond+1)+20*testCase.newRate)
 			if elapsed := time.Since(startedAt); (elapsed - 30*time.Second).Abs() > time.Second {
 				t.Errorf("%+v: elapsed=%v, expected 30s", testCase, elapsed)
+			}
+		})
+	}
+}
+
+func TestOnlyExplicitRateLimitsRebuilds(t *testing.T) {
+	for bytesPerSecond, expected := range map[int64]time.Duration{0: 0, defaultBytesPerSecond: 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			repairer := &Repairer{Options: Options{Pacer: admission.NewPacer(admission.ClassBackground, func() time.Duration { return 0 })}}
+			repairer.SetRate(bytesPerSecond)
+			startedAt := time.Now()
+			repairer.waitForRebuildBudget(t.Context(), 1, 10*defaultBytesPerSecond)
+			rebuildTime := time.Since(startedAt)
+			repairer.WaitForWriteBudget(t.Context(), 10*defaultBytesPerSecond)
+			if otherTime := time.Since(startedAt) - rebuildTime; (rebuildTime-expected).Abs() > time.Second || otherTime < 9*time.Second {
+				t.Errorf("bytesPerSecond=%d: rebuildTime=%v expected=%v otherTime=%v", bytesPerSecond, rebuildTime, expected, otherTime)
 			}
 		})
 	}

@@ -50,7 +50,7 @@ type Options struct {
 	Pacer      *admission.Pacer
 	// HasMemoryShortage is that method of admission.Gate.
 	HasMemoryShortage func() bool
-	// BytesPerSecond limits the bytes of the records that this node's repair and handoff write.
+	// BytesPerSecond limits the bytes of the records that this node's repair and handoff write. 0 leaves rebuilds unlimited.
 	BytesPerSecond int64
 	ScrubInterval  time.Duration
 	// GetConfirmedEpoch returns the epoch that the controllers' leader had at some time since this process started, or 0. It may be nil.
@@ -64,14 +64,15 @@ type Options struct {
 // Repairer runs the background loops of one node.
 type Repairer struct {
 	Options
-	limiter       atomic.Pointer[rate.Limiter]
-	latestRound   atomic.Pointer[summaryRound]
-	hasCaughtUp   bool // This process has had every group ready. Only runSync uses it.
-	backlog       backlog
-	isBackfilling atomic.Bool // runBackfill is working on the backlog.
-	sums          *partialsum.Rebuilder
-	decodedBytes  *semaphore.Weighted
-	window        *window
+	limiter        atomic.Pointer[rate.Limiter]
+	limitsRebuilds atomic.Bool
+	latestRound    atomic.Pointer[summaryRound]
+	hasCaughtUp    bool // This process has had every group ready. Only runSync uses it.
+	backlog        backlog
+	isBackfilling  atomic.Bool // runBackfill is working on the backlog.
+	sums           *partialsum.Rebuilder
+	decodedBytes   *semaphore.Weighted
+	window         *window
 	// scrubIntervalOverride is the last argument of SetScrubInterval, or 0.
 	scrubIntervalOverride atomic.Int64
 

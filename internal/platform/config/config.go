@@ -95,7 +95,7 @@ type Cache struct{ MemoryBytes int64 }
 // Repair configures the reassignment of slots and the rate of repair.
 type Repair struct {
 	Delay          time.Duration
-	BytesPerSecond int64
+	BytesPerSecond int64 // 0 means auto.
 }
 
 // Scrub configures the periodic verification of stored bytes.
@@ -126,7 +126,7 @@ func Default() Config {
 	return Config{
 		HTTP:   HTTP{CacheMaxAge: time.Hour, MaxConnections: 10_000, DrainPeriod: 3 * time.Second, AccessLogSampling: 100},
 		Cache:  Cache{MemoryBytes: 256 << 20},
-		Repair: Repair{Delay: 15 * time.Minute, BytesPerSecond: 160 << 20},
+		Repair: Repair{Delay: 15 * time.Minute},
 		Scrub:  Scrub{Interval: 14 * 24 * time.Hour},
 		Delete: Delete{EraseWithin: 24 * time.Hour},
 		Upload: Upload{MaxBytes: 256 << 20},

@@ -36,6 +36,20 @@ func bindField[T comparable](target *T, parse func(text string) (T, error)) fiel
 	}
 }
 
+// autoRate is the text of the rate 0.
+const autoRate = "auto"
+
+func bindRate(target *int64) field {
+	bound := bindField(target, parseRate)
+	bound.format = func() string {
+		if *target == 0 {
+			return autoRate
+		}
+		return FormatSize(*target)
+	}
+	return bound
+}
+
 // bindNative also accepts a TOML float or boolean, whichever T is. Other fields refuse both.
 func bindNative[T float64 | bool](target *T, parse func(text string) (T, error)) field {
 	bound := bindField(target, parse)
@@ -166,9 +180,12 @@ func newIntegerParser(minimum, maximum int) func(string) (int, error) {
 
 // parseRate accepts a size, with or without "/s". It refuses the "b" of "100Mb/s", which humanize would read as bytes.
 func parseRate(text string) (int64, error) {
+	if strings.EqualFold(text, autoRate) {
+		return 0, nil
+	}
 	size, period, hasPeriod := strings.Cut(strings.ReplaceAll(text, " ", ""), "/")
 	if hasPeriod && (!strings.EqualFold(period, "s") || strings.HasSuffix(size, "b")) {
-		return 0, errors.New(`expected bytes per second, such as "100MB/s"`)
+		return 0, errors.New(`expected bytes per second, such as "100MB/s", or "auto"`)
 	}
 	return newSizeParser(1, math.MaxInt64)(size)
 }

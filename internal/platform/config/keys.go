@@ -47,7 +47,7 @@ func (c *Config) getFields() map[string]field {
 		"heat.half_life":                    bindField(&c.Heat.HalfLife, newDurationParser(time.Millisecond)),
 		KeyCacheMemoryBytes:                 bindField(&c.Cache.MemoryBytes, parseCacheSize),
 		KeyRepairDelay:                      bindField(&c.Repair.Delay, newDurationParser(time.Millisecond)),
-		KeyRepairRate:                       bindField(&c.Repair.BytesPerSecond, parseRate),
+		KeyRepairRate:                       bindRate(&c.Repair.BytesPerSecond),
 		KeyScrubInterval:                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
 		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		KeyUploadMaxBytes:                   bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),
