@@ -116,10 +116,13 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 		return assessed
 	}
 	// An inspection leaves out the previous holders of moving slots, which may have records too.
-	var moving clustermap.SlotSet
+	var moving, awaitingHandoff clustermap.SlotSet
 	for slot, holders := range clusterMap.Groups[assessed.id.GetGroup()].Slots {
 		if holders.Previous != clustermap.NoNode {
 			moving = moving.With(slot)
+			if clusterMap.Nodes[holders.Previous].State != clustermap.StateRemoved {
+				awaitingHandoff = awaitingHandoff.With(slot)
+			}
 		}
 	}
 	if uninspected := responsive &^ locations.Answered; locations.Replicas == 0 && moving == 0 && assessed.margin+uninspected.Count() < 0 {
@@ -129,8 +132,8 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 	if locations.Replicas&clusterMap.GetRegionSlots(group, clusterMap.GetSlotRegion(group, ownSlot)) == 0 {
 		assessed.sumSources = locations.Fragments
 	}
-	// The holder of a moving slot decides for itself between the handoff and a rebuild.
-	assessed.slots |= locations.Answered & clusterMap.GetRegionSlots(group, clusterMap.GetSlotRegion(group, ownSlot)) &^ locations.Fragments &^ moving
+	// The holder of a moving slot decides for itself between the handoff and a rebuild. A removed node hands off nothing.
+	assessed.slots |= locations.Answered & clusterMap.GetRegionSlots(group, clusterMap.GetSlotRegion(group, ownSlot)) &^ locations.Fragments &^ awaitingHandoff
 	lacking := slices.Collect(assessed.slots.All())
 	assessed.rank = (slices.Index(lacking, ownSlot) + int(assessed.id.GetHash()%uint64(len(lacking)))) % len(lacking)
 	return assessed

@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/partialsum"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -38,6 +39,7 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 	}
 	var batches sync.WaitGroup
 	defer batches.Wait()
+	startedAt := time.Now()
 	for rank, margin := 0, 0; len(pending) > 0; {
 		var batch []*task
 		batch, pending = cutTaskBatch(pending, view.GetCodec, int64(repairer.limiter.Load().Burst()))
@@ -45,6 +47,9 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 		// fragments of the next rank, and no video overtakes one with a lower margin.
 		if batch[0].rank != rank || batch[0].margin != margin {
 			batches.Wait()
+			if rank == 0 && batch[0].rank > 0 && slices.ContainsFunc(batch, isLargeVideo) {
+				repairer.waitForNeighbors(ctx, current, batch[0], time.Since(startedAt))
+			}
 			rank, margin = batch[0].rank, batch[0].margin
 		}
 		costBytes := repairer.window.reserveBytes(ctx, batch, countWrittenBytes(view.GetCodec, batch))
@@ -60,6 +65,30 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 				repairer.window.recordLatency(costBytes, writtenBytes, time.Since(startedAt), repairer.HasMemoryShortage())
 			}
 		})
+	}
+}
+
+// isLargeVideo reports a video whose repair costs bytes rather than messages.
+func isLargeVideo(item *task) bool { return item.id.GetChunkCount() > 1 }
+
+// waitForNeighbors precedes the first task that a neighbor ranks lower, so that each video is rebuilt once. It returns
+// when the neighbors have stopped writing this node's records of the page, when they have had as long as this node took
+// for its own tasks, or when more urgent buckets wait.
+func (repairer *Repairer) waitForNeighbors(ctx context.Context, current page, next *task, ownDuration time.Duration) {
+	idleTimeout := max(peer.LagTimeout, 2*repairer.window.getLastLatency())
+	deadline, progressAt, lastCount := time.Now().Add(idleTimeout+ownDuration), time.Now(), 0
+	for time.Since(progressAt) < idleTimeout && time.Now().Before(deadline) &&
+		repairer.backlog.getCurrentMargin(next) <= repairer.backlog.getMarginLimit(current, next.kind, time.Now()) {
+		getOwnCount, ownCount := repairer.newOwnCounter(), 0
+		for _, counted := range current.buckets {
+			ownCount += getOwnCount(counted.bucketKey)
+		}
+		if ownCount > lastCount {
+			progressAt, lastCount = time.Now(), ownCount
+		}
+		if repairer.backlog.countMissingRecords(getOwnCount) == 0 || !wait.Sleep(ctx, idleTimeout/8) {
+			return
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxDecodedBytes bounds the videos that all batches decode at once. A video counts as at least one chunk.
+// maxDecodedBytes bounds the ranges that all batches decode at once, one per video. A video counts as at least one chunk.
 const maxDecodedBytes = 3 * replicate.MaxBatchBytes
 
 // rebuiltBatch has the fragments of each video in summed or in decoded, unless both attempts failed.
@@ -43,7 +43,7 @@ func (repairer *Repairer) computeFragments(ctx context.Context, view peer.View, 
 	rebuilt.summed = repairer.sums.Rebuild(ctx, view, sumTasks)
 	var decodes sync.WaitGroup
 	for index, item := range batch {
-		sizeBytes := min(max(item.id.GetSizeBytes(), videoid.ChunkBytes), maxDecodedBytes)
+		sizeBytes := min(max(item.id.GetSizeBytes(), videoid.ChunkBytes), wire.MaxRangeChunks*videoid.ChunkBytes)
 		if rebuilt.summed[index] != nil || repairer.decodedBytes.Acquire(ctx, sizeBytes) != nil {
 			continue
 		}

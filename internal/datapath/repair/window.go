@@ -48,7 +48,7 @@ func (window *window) resetLimit() {
 func (window *window) reserveBytes(ctx context.Context, batch []*task, writtenBytes int64) (costBytes int64) {
 	var smallVideoCount int64
 	for _, item := range batch {
-		if item.id.GetChunkCount() == 1 {
+		if !isLargeVideo(item) {
 			smallVideoCount++
 		}
 	}
