@@ -32,13 +32,17 @@ func (rebuilt rebuiltBatch) getFragment(target peer.Target) wire.Fragment {
 	return wire.Fragment{ID: rebuilt.ids[target.Index], Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload}
 }
 
+func getSumTask(view peer.View, item *task) partialsum.Task {
+	return partialsum.Task{ID: item.id, Sources: selectTimelySlots(view, item.id.GetGroup(), item.sumSources), Targets: item.slots}
+}
+
 // computeFragments uses partial sums where they apply and verify, and decodes the other videos from any source.
 func (repairer *Repairer) computeFragments(ctx context.Context, view peer.View, batch []*task) rebuiltBatch {
 	rebuilt := rebuiltBatch{ids: make([]videoid.ID, len(batch)), decoded: make([]*erasure.Stripe, len(batch))}
 	sumTasks := make([]partialsum.Task, len(batch))
 	for index, item := range batch {
 		rebuilt.ids[index] = item.id
-		sumTasks[index] = partialsum.Task{ID: item.id, Sources: selectTimelySlots(view, item.id.GetGroup(), item.sumSources), Targets: item.slots}
+		sumTasks[index] = getSumTask(view, item)
 	}
 	rebuilt.summed = repairer.sums.Rebuild(ctx, view, sumTasks)
 	var decodes sync.WaitGroup
@@ -58,11 +62,11 @@ func (repairer *Repairer) computeFragments(ctx context.Context, view peer.View, 
 	return rebuilt
 }
 
-// rebuildFragments writes this node's fragment of each video. The fragments of its neighbors are a
+// writeFragments writes the fragment of each video that holder lacks. The fragments of its neighbors are a
 // by-product: a neighbor that does not take one within the grace period repairs itself.
-func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, batch []*task) []writeResult {
+func (repairer *Repairer) writeFragments(ctx context.Context, view peer.View, holder clustermap.NodeIndex, batch []*task) []writeResult {
 	for _, item := range batch {
-		ownSlot, _ := view.FindSlot(item.id.GetGroup(), view.Self)
+		ownSlot, _ := view.FindSlot(item.id.GetGroup(), holder)
 		item.slots &= repairer.Replicator.SelectPassSlots(replicate.EncodeTask{ID: item.id, Slots: item.slots}, clustermap.SlotSet(0).With(ownSlot))
 	}
 	results := make([]writeResult, len(batch))
@@ -75,7 +79,7 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 	ownSlots, neighborSlots := make([]clustermap.SlotSet, len(batch)), make([]clustermap.SlotSet, len(batch))
 	for index, item := range batch {
 		if rebuilt.summed[index] != nil || rebuilt.decoded[index] != nil {
-			ownSlot, _ := view.FindSlot(item.id.GetGroup(), view.Self)
+			ownSlot, _ := view.FindSlot(item.id.GetGroup(), holder)
 			ownSlots[index] = ownSlots[index].With(ownSlot)
 			neighborSlots[index] = selectTimelySlots(view, item.id.GetGroup(), item.slots.Without(ownSlot))
 		}

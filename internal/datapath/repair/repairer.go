@@ -72,6 +72,7 @@ type Repairer struct {
 	isBackfilling  atomic.Bool // runBackfill is working on the backlog.
 	sums           *partialsum.Rebuilder
 	decodedBytes   *semaphore.Weighted
+	delegatedBytes *semaphore.Weighted
 	window         *window
 	// scrubIntervalOverride is the last argument of SetScrubInterval, or 0.
 	scrubIntervalOverride atomic.Int64
@@ -94,7 +95,7 @@ func NewRepairer(options Options) *Repairer {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	repairer := &Repairer{
-		Options: options, window: newWindow(),
+		Options: options, window: newWindow(), delegatedBytes: semaphore.NewWeighted(maxDelegatedBytes),
 		sums: partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
 		scrubTrigger:   wait.NewTrigger(),
@@ -116,6 +117,7 @@ func NewRepairer(options Options) *Repairer {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_unready_groups", Help: "Groups that this node does not serve until it has their tombstones."},
 		func() float64 { return float64(repairer.countGroupsExcept(options.Local.Groups.IsServing)) })
 	peer.Handle(options.Network, wire.ConfirmCopy, options.Local.HandleConfirmCopy)
+	peer.Handle(options.Network, wire.RebuildFragments, repairer.handleRebuildFragments)
 	peer.Handle(options.Network, wire.ChargeRepair, repairer.handleChargeRepair)
 	return repairer
 }

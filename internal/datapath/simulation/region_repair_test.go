@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const regionVideoCount, regionVideoBytes = 27, 2 * videoid.ChunkBytes
@@ -43,9 +45,34 @@ func TestRebuiltRegionDecodesEachVideoOnce(t *testing.T) {
 	simulateRegionRepair(t, func(cluster *cluster) { cluster.limitLinks(1 << 30) }, func(cluster *cluster) {
 		decodesPerVideo := cluster.sumCounter("coralreel_repair_decodes_total") / regionVideoCount
 		bytesPerByte := float64(cluster.getCrossRegionBytes()) / (regionVideoCount * regionVideoBytes)
-		t.Logf("decodesPerVideo=%.2f bytesPerByte=%.2f", decodesPerVideo, bytesPerByte)
-		if decodesPerVideo > 1.2 || bytesPerByte > 1.7 {
+		if decodesPerVideo > 1.2 || bytesPerByte > 1.3 {
 			t.Errorf("decodesPerVideo=%.2f crossRegionBytesPerVideoByte=%.2f, expected about 1 of each", decodesPerVideo, bytesPerByte)
 		}
 	})
+}
+
+func TestRebuiltRegionReceivesOnlyItsFragments(t *testing.T) {
+	t.Parallel()
+	var readCount atomic.Int64
+	simulateRegionRepair(t, func(cluster *cluster) {
+		cluster.setInterceptor(func(current step) error {
+			isRead := current.method == uint8(wire.ReadShards) || current.method == uint8(wire.SumShards)
+			if isRead && !current.isResponse && current.caller.node.region == 0 {
+				readCount.Add(1)
+			}
+			return nil
+		})
+	}, func(*cluster) {
+		// One decode is 15 reads. A holder that starts before the others may rebuild a few videos alone.
+		if readCount.Load() > 2*regionVideoCount {
+			t.Errorf("readCount=%d by the rebuilt region for videoCount=%d", readCount.Load(), regionVideoCount)
+		}
+	})
+}
+
+func TestRegionRebuildsItselfWithoutDelegates(t *testing.T) {
+	t.Parallel()
+	simulateRegionRepair(t, func(cluster *cluster) {
+		cluster.failSteps(func(current step) bool { return current.method == uint8(wire.RebuildFragments) })
+	}, func(cluster *cluster) { cluster.setInterceptor(nil) })
 }
