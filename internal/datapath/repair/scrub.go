@@ -3,20 +3,24 @@ package repair
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
+// Each volume has a scrubber that reads its log. Another one walks the index, and verifies the replicas against their IDs.
+
 const (
-	// scrubCursorName holds the binary ID of the last verified video, so that restarts do not starve
-	// the end of the cycle.
+	// scrubCursorName holds the binary ID of the last verified video, followed by the last verified segment of each
+	// volume in 4 bytes, big-endian. So restarts do not starve the end of a cycle.
 	scrubCursorName    = blobstore.ScrubValueName
 	cursorSaveInterval = 10 * time.Minute
 	// scrubCycleShare finishes a cycle early, which leaves a margin for downtime and growth.
@@ -24,7 +28,7 @@ const (
 	maxScrubPage    = 1024
 )
 
-// SetScrubInterval replaces ScrubInterval. The cycle continues from its cursor.
+// SetScrubInterval replaces ScrubInterval. The cycles continue from their cursors.
 func (repairer *Repairer) SetScrubInterval(interval time.Duration) {
 	repairer.scrubIntervalOverride.Store(int64(interval))
 	repairer.scrubTrigger.Fire()
@@ -34,44 +38,87 @@ func (repairer *Repairer) getScrubInterval() time.Duration {
 	return cmp.Or(time.Duration(repairer.scrubIntervalOverride.Load()), repairer.ScrubInterval)
 }
 
+// scrubStep verifies at most maxShare of a cycle, and returns the share that it has verified.
+type scrubStep func(maxShare float64) (share float64, err error)
+
+// runScrub verifies all records within ScrubInterval. The store reports each corrupt record as lost, which starts its repair.
+func (repairer *Repairer) runScrub(ctx context.Context) {
+	store := repairer.Local.Blobs
+	var cursor atomic.Pointer[videoid.ID]
+	cursor.Store(&videoid.ID{})
+	segmentCursors := make([]atomic.Uint32, store.CountVolumes())
+	if value, _ := store.GetValue(scrubCursorName); len(value) >= videoid.EncodedBytes { // Without it, the cycles start again.
+		cursor.Store(new(videoid.ID(value)))
+		for index := range min(len(segmentCursors), (len(value)-videoid.EncodedBytes)/4) {
+			segmentCursors[index].Store(binary.BigEndian.Uint32(value[videoid.EncodedBytes+4*index:]))
+		}
+	}
+	steps := []scrubStep{func(maxShare float64) (float64, error) {
+		usage := store.GetUsage()
+		// At least the number of videos here. A commit marker without a fragment awaits repair, and is rare.
+		recordCount := float64(usage.ReplicaCount + usage.FragmentCount + usage.TombstoneCount)
+		if maxShare*recordCount < 1 {
+			return 0, nil
+		}
+		next, verifiedCount, err := repairer.scrubPage(*cursor.Load(), min(int(maxShare*recordCount), maxScrubPage))
+		cursor.Store(&next)
+		return float64(verifiedCount) / recordCount, err
+	}}
+	for volumeIndex := range segmentCursors {
+		steps = append(steps, func(maxShare float64) (float64, error) {
+			result, err := store.ScrubSegment(volumeIndex, segmentCursors[volumeIndex].Load(), maxShare)
+			segmentCursors[volumeIndex].Store(result.Cursor)
+			repairer.scrubbedCount.Add(float64(result.RecordCount))
+			return result.Share, err
+		})
+	}
+	var scrubbers sync.WaitGroup
+	defer scrubbers.Wait()
+	ticks := make([]wait.Trigger, len(steps))
+	for index, step := range steps {
+		ticks[index] = wait.NewTrigger()
+		scrubbers.Go(func() { repairer.runScrubber(ctx, ticks[index], step) })
+	}
+	for savedAt := time.Now(); repairer.waitForScrubTick(ctx); {
+		for _, tick := range ticks {
+			tick.Fire()
+		}
+		if time.Since(savedAt) > cursorSaveInterval {
+			value := slices.Clone(cursor.Load()[:])
+			for index := range segmentCursors {
+				value = binary.BigEndian.AppendUint32(value, segmentCursors[index].Load())
+			}
+			savedAt = time.Now()
+			_ = store.SetValue(scrubCursorName, value) // A failure only repeats some work.
+		}
+	}
+}
+
 // waitForScrubTick also returns after SetScrubInterval. It reports whether ctx is still active.
 func (repairer *Repairer) waitForScrubTick(ctx context.Context) bool {
 	period := min(max(repairer.getScrubInterval()/32, 10*time.Millisecond), 10*time.Second)
 	return repairer.scrubTrigger.Wait(ctx, wait.GetTimeUntilTick(period))
 }
 
-// runScrub verifies the records in ID order, at the even pace that covers all within ScrubInterval.
-// The store reports each corrupt record as lost, which starts its repair.
-func (repairer *Repairer) runScrub(ctx context.Context) {
-	store := repairer.Local.Blobs
-	var cursor videoid.ID
-	if value, _ := store.GetValue(scrubCursorName); len(value) == len(cursor) { // Without it, the cycle starts again.
-		cursor = videoid.ID(value)
-	}
-	credit, tickedAt, savedAt := 0.0, time.Now(), time.Now()
-	for repairer.waitForScrubTick(ctx) {
+// runScrubber runs step at the even pace that completes a cycle within ScrubInterval.
+func (repairer *Repairer) runScrubber(ctx context.Context, tick wait.Trigger, step scrubStep) {
+	credit, tickedAt := 0.0, time.Now()
+	for tick.WaitForRequest(ctx) {
 		interval := repairer.getScrubInterval()
-		usage := store.GetUsage()
-		// At least the number of videos here. A commit marker without a fragment awaits repair, and is rare.
-		recordCount := float64(usage.ReplicaCount + usage.FragmentCount + usage.TombstoneCount)
-		credit = min(credit+recordCount*float64(time.Since(tickedAt))/(scrubCycleShare*float64(interval)), recordCount)
+		credit = min(credit+float64(time.Since(tickedAt))/(scrubCycleShare*float64(interval)), 1)
 		tickedAt = time.Now()
-		for credit >= 1 && ctx.Err() == nil {
+		for ctx.Err() == nil {
 			if repairer.getScrubInterval() != interval {
 				credit = 0 // The credit of a short interval can be a whole cycle.
 				break
 			}
-			next, verifiedCount, err := repairer.scrubPage(cursor, min(int(credit), maxScrubPage))
-			if cursor, credit = next, credit-float64(verifiedCount); err != nil {
+			share, err := step(credit)
+			if credit -= share; err != nil {
 				repairer.Logger.Warn("the scrubber will retry", "error", err)
 			}
-			if err != nil || verifiedCount == 0 {
+			if err != nil || share == 0 {
 				break
 			}
-		}
-		if time.Since(savedAt) > cursorSaveInterval {
-			savedAt = time.Now()
-			_ = store.SetValue(scrubCursorName, cursor[:]) // A failure only repeats some work.
 		}
 	}
 }
@@ -106,25 +153,13 @@ func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.
 	return videoid.ID{}, 0, nil
 }
 
-func (repairer *Repairer) verifyEntry(entry blobstore.Entry) (err error) {
-	var keys []blobstore.Key
+func (repairer *Repairer) verifyEntry(entry blobstore.Entry) error {
 	for fragment := range clustermap.SlotSet(entry.Fragments).All() {
-		keys = append(keys, localstore.GetFragmentKey(entry.ID, fragment))
 		repairer.Local.DetectOutdatedTrailer(entry.ID, fragment)
 	}
-	if entry.IsCommitted {
-		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindCommitMarker})
+	if !entry.HasReplica {
+		return nil
 	}
-	if entry.IsDeleted {
-		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindTombstone})
-	}
-	for _, key := range keys {
-		err = errors.Join(err, repairer.Local.Blobs.Verify(key))
-	}
-	repairer.scrubbedCount.Add(float64(len(keys)))
-	if entry.HasReplica {
-		err = errors.Join(err, repairer.Local.VerifyReplica(entry.ID))
-		repairer.scrubbedCount.Inc()
-	}
-	return err
+	repairer.scrubbedCount.Inc()
+	return repairer.Local.VerifyReplica(entry.ID)
 }

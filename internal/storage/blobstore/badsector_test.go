@@ -51,6 +51,10 @@ func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
 		"scrub": func(harness *harness, _ *diskmodel.FileSystem, _ []blobstore.Record) {
 			storetest.ExpectError(harness.t, errors.Join(harness.VerifyAll(storetest.ListKeys(records))...), blobstore.ErrCorrupt)
 		},
+		"scrub of the segment": func(harness *harness, _ *diskmodel.FileSystem, lost []blobstore.Record) {
+			harness.scrubVolumes()
+			harness.expectMissing(lost...)
+		},
 		"compaction": func(harness *harness, _ *diskmodel.FileSystem, _ []blobstore.Record) {
 			garbage := storetest.NewRecord(1000, blobstore.KindFragment, 50_000)
 			storetest.PutRecords(harness.t, harness, garbage)

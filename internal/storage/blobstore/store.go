@@ -194,6 +194,13 @@ type Disk struct {
 	AllocatedBytes, LimitBytes, AvailableBytes int64
 }
 
+// ScrubResult is the result of Store.ScrubSegment, also after an error.
+type ScrubResult struct {
+	Cursor      uint32  // The next value of after. It is 0 after the last segment.
+	Share       float64 // The part of a cycle over the volume that was done.
+	RecordCount int
+}
+
 // Inventory tells which records exist.
 type Inventory interface {
 	// GetEntry returns the entry of a video, with zero flags if it has no record.
@@ -230,6 +237,11 @@ type Store interface {
 	Verify(key Key) error
 	// VerifyAll is Verify for each key, at less cost for small records.
 	VerifyAll(keys []Key) []error
+	// CountVolumes returns the number of configured volumes.
+	CountVolumes() int
+	// ScrubSegment is Verify for all records but the replicas in the first segment of a volume above the cursor after, with
+	// sequential reads. It does nothing if that segment's ScrubResult.Share exceeds maxShare, or if the volume has failed.
+	ScrubSegment(volumeIndex int, after uint32, maxShare float64) (ScrubResult, error)
 	// Discard removes a record that the caller proved corrupt, and reports it to OnLoss.
 	Discard(key Key) error
 	// Drop durably removes records. Missing records are ignored. One that only a failed volume has is ErrUnavailable.
