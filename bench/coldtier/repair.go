@@ -144,10 +144,10 @@ func (c *cluster) describeRepair(measured interval, receivers []string, samples 
 	rows.addRow("nodes done: half; 90%; last; limit (s)", "%.1f; %.1f; %.1f; %.1f",
 		getQuantile(finishTimes, 0.5), getQuantile(finishTimes, 0.9), getQuantile(finishTimes, 1), limitSeconds*c.slowdown)
 	rows.addRow("MB/s: whole; from 10% to 90%", "%.0f; %.0f", repairedBytes/1e6/measured.modelSeconds, (late.liveBytes-early.liveBytes)/1e6/(late.seconds-early.seconds)*c.slowdown)
-	rows.addRow("per fragment: read seeks; writes; decodes", "%.1f; %.2f; %.2f", measured.sumUsage(getReadSeeks)/fragmentCount,
-		measured.getIncrease("repaired_records_total")/fragmentCount, measured.getIncrease("repair_decodes_total")/fragmentCount)
-	rows.addRow("bytes per byte: read; between regions; sent by west", "%.2f; %.2f; %.2f", measured.sumUsage(getReadBytes)/repairedBytes,
-		crossingBytes/repairedBytes, measured.getIncrease("cross_region_sent_bytes_total", c.listRegionNames("west")...)/repairedBytes)
+	rows.addRow("per fragment: read seeks; writes; decodes; by the targets", "%.1f; %.2f; %.2f; %.2f", measured.sumUsage(getReadSeeks)/fragmentCount,
+		measured.getIncrease("repaired_records_total")/fragmentCount, measured.getIncrease("repair_decodes_total")/fragmentCount,
+		measured.getIncrease("repair_decodes_total", receivers...)/fragmentCount)
+	rows.addRow("bytes per byte: read; between regions", "%.2f; %.2f", measured.sumUsage(getReadBytes)/repairedBytes, crossingBytes/repairedBytes)
 	for _, role := range []struct {
 		name                 string
 		getBytes, getSeconds func(diskUsage) float64
