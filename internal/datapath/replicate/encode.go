@@ -23,7 +23,7 @@ type EncodeTask struct {
 	Slots clustermap.SlotSet
 }
 
-// handleEncode writes this region's fragments, so that a demotion sends no video bytes across regions.
+// handleEncode writes one region's fragments. That is normally its own, so a demotion sends no video bytes across regions.
 func (replicator *Replicator) handleEncode(
 	ctx context.Context, origin peer.Origin, request *wire.EncodeRequest,
 ) (*wire.EncodeResponse, error) {
@@ -36,6 +36,9 @@ func (replicator *Replicator) handleEncode(
 	for index, id := range request.IDs {
 		group := id.GetGroup()
 		regionSlots := view.GetRegionSlots(group, view.Region)
+		if index < len(request.Regions) && uint(request.Regions[index]) < clustermap.RegionCount {
+			regionSlots = view.GetRegionSlots(group, request.Regions[index])
+		}
 		if index >= len(request.Assumed) {
 			assumed[index] = view.GetAllSlots(group) &^ regionSlots
 		}
@@ -47,6 +50,8 @@ func (replicator *Replicator) handleEncode(
 			encodings[index].Status = wire.StatusCommitted
 		case !view.IsUnchangedSince(id.GetGroup(), origin.Epoch):
 			encodings[index].Status = wire.StatusStale
+		case request.RequiresReplica && !entry.HasReplica && id.GetChunkCount() > 1:
+			encodings[index] = wire.Encoding{Status: wire.StatusMissing, LacksReplica: true}
 		default:
 			// An unresponsive holder gets its grace period, because the repair of its fragment would cross regions.
 			slots := view.SelectSlots(group, regionSlots&^assumed[index], health.Unresponsive, view.GetWidth(group))

@@ -18,4 +18,9 @@ type EncodeRequest struct {
 	// Assumed holds, per video, the slots whose fragments are stored or expected from other encoders. The receiver writes
 	// none of them, and skips a slow holder only if the stripe is durable with them. Absent, it is the other regions.
 	Assumed []clustermap.SlotSet
+	// RequiresReplica makes the receiver fetch no video of several chunks. It answers Encoding.LacksReplica instead.
+	RequiresReplica bool
+	// Regions, if present, has the region of each video whose fragments the receiver stores in place of its own region's.
+	// It needs clustermap.FormatVersion4.
+	Regions []int
 }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *EncodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0002 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0002])[:])
@@ -25,6 +25,11 @@ func (z *EncodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Assumed)))
 	for za0004 := range z.Assumed {
 		o = msgp.AppendUint64(o, uint64(z.Assumed[za0004]))
+	}
+	o = msgp.AppendBool(o, z.RequiresReplica)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Regions)))
+	for za0005 := range z.Regions {
+		o = msgp.AppendInt(o, z.Regions[za0005])
 	}
 	return
 }
@@ -92,6 +97,39 @@ func (z *EncodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresReplica, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresReplica")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Regions")
+			return
+		}
+		if zb0005 > z22b07598limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Regions) >= int(zb0005) {
+			z.Regions = (z.Regions)[:zb0005]
+		} else {
+			z.Regions = make([]int, zb0005)
+		}
+		for za0005 := range z.Regions {
+			z.Regions[za0005], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Regions", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -106,6 +144,6 @@ func (z *EncodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EncodeRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.Assumed) * (msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.Assumed) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Regions) * (msgp.IntSize))
 	return
 }

@@ -298,10 +298,11 @@ type InspectResponse struct{ Holdings []Holding }
 
 // Encoding is the outcome of encoding one video in one region.
 type Encoding struct {
-	Status      Status
-	Stored      clustermap.SlotSet
-	Fingerprint uint64       // Covers all fragments of the stripe.
-	Failures    []NodeStatus // The holders that did not store their fragments.
+	Status       Status
+	Stored       clustermap.SlotSet
+	Fingerprint  uint64       // Covers all fragments of the stripe.
+	Failures     []NodeStatus // The holders that did not store their fragments.
+	LacksReplica bool         // See EncodeRequest.RequiresReplica. Status is then StatusMissing.
 }
 
 // EncodeResponse answers an Encode request.

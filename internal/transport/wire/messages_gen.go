@@ -1038,8 +1038,8 @@ func (z *EncodeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Encoding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Stored))
 	o = msgp.AppendUint64(o, z.Fingerprint)
@@ -1050,6 +1050,7 @@ func (z *Encoding) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt32(o, int32(z.Failures[za0001].Node))
 		o = msgp.AppendUint8(o, uint8(z.Failures[za0001].Status))
 	}
+	o = msgp.AppendBool(o, z.LacksReplica)
 	return
 }
 
@@ -1153,6 +1154,14 @@ func (z *Encoding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksReplica, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksReplica")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1167,7 +1176,7 @@ func (z *Encoding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Encoding) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Failures) * (13 + msgp.Int32Size + msgp.Uint8Size))
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Failures) * (13 + msgp.Int32Size + msgp.Uint8Size)) + msgp.BoolSize
 	return
 }
 

@@ -43,6 +43,7 @@ type demotion struct {
 
 	encoding         wire.Encoding      // The regions' encodings, merged.
 	excludedEncoders clustermap.SlotSet // Encoders that failed, and the regions whose encoder skipped no holder.
+	emptyEncoder     clustermap.SlotSet // An encoder that has no replica, if there is one.
 
 	stalled     clustermap.SlotSet // Candidates without which a step went on.
 	unwritable  clustermap.SlotSet // Candidates that refused a step, because their disk is stalled or full.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -18,13 +19,14 @@ import (
 // failed, and from the same encoder if it skipped a holder, for which it now waits.
 func (coordinator *coordinator) encodeStripes(ctx context.Context, videos []*demotion) {
 	view := coordinator.view
-	coordinator.runEncoders(ctx, videos, hasOnePendingAtMost, func(target peer.Target) clustermap.SlotSet {
+	coordinator.runEncoders(ctx, videos, view.AllowsFormat(clustermap.FormatVersion4), hasOnePendingAtMost, func(target peer.Target) clustermap.SlotSet {
 		group := videos[target.Index].id.GetGroup()
 		others := view.GetResponsiveSlots(group, view.GetAllSlots(group)&^view.GetRegionSlots(group, view.GetSlotRegion(group, target.Slot)))
 		return others &^ view.GetStalledSlots(group, others)
 	})
+	coordinator.replaceEmptyEncoders(ctx, filterVideos(videos, func(video *demotion) bool { return video.emptyEncoder != 0 && !video.isCommitted }))
 	videos = coordinator.listUnencoded(videos)
-	coordinator.runEncoders(ctx, videos,
+	coordinator.runEncoders(ctx, videos, false,
 		func(index int, _, _ clustermap.SlotSet) bool { return coordinator.isEncoded(videos[index]) },
 		func(target peer.Target) clustermap.SlotSet { return videos[target.Index].encoding.Stored })
 	for _, video := range coordinator.listUnencoded(videos) {
@@ -42,7 +44,7 @@ func (coordinator *coordinator) listUnencoded(videos []*demotion) []*demotion {
 }
 
 // runEncoders calls one encoder per region. getAssumed returns its wire.EncodeRequest.Assumed.
-func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demotion,
+func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demotion, requiresReplica bool,
 	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool, getAssumed func(peer.Target) clustermap.SlotSet,
 ) {
 	view := coordinator.view
@@ -55,7 +57,7 @@ func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demot
 			return chooseEncoders(view.Map, group, usable, view.GetStalledSlots(group, usable))
 		},
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.EncodeRequest {
-			request := &wire.EncodeRequest{IDs: ids, Assumed: make([]clustermap.SlotSet, len(targets))}
+			request := &wire.EncodeRequest{IDs: ids, Assumed: make([]clustermap.SlotSet, len(targets)), RequiresReplica: requiresReplica}
 			for position, target := range targets {
 				request.Assumed[position] = getAssumed(target)
 			}
@@ -64,8 +66,61 @@ func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demot
 		GetResults: func(_ clustermap.NodeIndex, response *wire.EncodeResponse) []wire.Encoding { return response.Encodings },
 	}
 	for target, encoding := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
-		coordinator.mergeEncoding(videos[target.Index], target.Slot, encoding)
+		if video := videos[target.Index]; encoding.LacksReplica {
+			video.emptyEncoder = clustermap.SlotSet(0).With(target.Slot)
+		} else {
+			coordinator.mergeEncoding(video, target.Slot, encoding)
+		}
 	}
+}
+
+// replaceEmptyEncoders has a holder of a replica encode for each region whose encoder has none, as after that region's
+// outage. Only the fragments then cross between regions, instead of the whole video.
+func (coordinator *coordinator) replaceEmptyEncoders(ctx context.Context, videos []*demotion) {
+	view, ids := coordinator.view, listIDs(videos)
+	getRegion := func(index int) int {
+		return view.GetSlotRegion(ids[index].GetGroup(), bits.TrailingZeros64(uint64(videos[index].emptyEncoder)))
+	}
+	getCandidates := func(index int) clustermap.SlotSet {
+		group := ids[index].GetGroup()
+		usable := view.GetResponsiveSlots(group, view.GetCandidateSlots(group))
+		return usable &^ view.GetStalledSlots(group, usable)
+	}
+	locations := peer.InspectRecordsUntilSufficient(ctx, view, ids, getCandidates, hasOnePendingAtMost, false, replicate.GetBulkOptions())
+	batch := peer.Batch[wire.EncodeRequest, wire.EncodeResponse, wire.Encoding]{
+		Method: wire.Encode, IDs: ids,
+		IsSufficient: func(index int, _, _ clustermap.SlotSet) bool { return coordinator.isEncoded(videos[index]) },
+		GetSlots: func(index int) clustermap.SlotSet {
+			return chooseSubstituteEncoder(view.Map, ids[index], locations[index].Replicas, getRegion(index))
+		},
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.EncodeRequest {
+			request := &wire.EncodeRequest{IDs: ids, RequiresReplica: true}
+			for _, target := range targets {
+				request.Assumed = append(request.Assumed, videos[target.Index].encoding.Stored)
+				request.Regions = append(request.Regions, getRegion(target.Index))
+			}
+			return request
+		},
+		GetResults: func(_ clustermap.NodeIndex, response *wire.EncodeResponse) []wire.Encoding { return response.Encodings },
+	}
+	for target, encoding := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
+		if video := videos[target.Index]; !encoding.LacksReplica {
+			// The second pass may still ask any encoder, because a link from the substitute may be cut.
+			excluded := video.excludedEncoders
+			coordinator.mergeEncoding(video, target.Slot, encoding)
+			video.excludedEncoders = excluded
+		}
+	}
+}
+
+// chooseSubstituteEncoder returns one of replicas, or none: in region if possible, and otherwise one that the ID selects,
+// so that both links into region carry fragments.
+func chooseSubstituteEncoder(clusterMap *clustermap.Map, id videoid.ID, replicas clustermap.SlotSet, region int) clustermap.SlotSet {
+	slots := slices.Collect(cmp.Or(replicas&clusterMap.GetRegionSlots(id.GetGroup(), region), replicas).All())
+	if len(slots) == 0 {
+		return 0
+	}
+	return clustermap.SlotSet(0).With(slots[id.GetHash()%uint64(len(slots))])
 }
 
 // chooseEncoders returns the first usable slot of each region, and a stalled one only if it has no other.
