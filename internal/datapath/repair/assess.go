@@ -86,6 +86,8 @@ type task struct {
 	state taskState
 	// isLost is set, with taskFailed, if no member of the cluster can supply what the video's stripe lacks.
 	isLost bool
+	// demand is set for a replica, by assessReplicas.
+	demand demand
 }
 
 type taskState int
@@ -94,7 +96,7 @@ const (
 	taskPending    taskState = iota
 	taskDone                 // This node has the record, or no longer needs it.
 	taskFailed               // The record cannot be repaired at present.
-	taskSuperseded           // A peer has a tombstone or a commit marker that this node has yet to pull.
+	taskSuperseded           // A peer has a tombstone or a commit marker that this node has yet to pull, or is about to commit.
 )
 
 // assessTask completes a task of the holder of ownSlot from an inspection of the video's holders.
@@ -153,9 +155,10 @@ func hasEveryHolderAnswered(clusterMap *clustermap.Map, group uint32, answered c
 	return true
 }
 
-// compareTasks orders the least redundant videos first, and of equal margins the replicas.
+// compareTasks orders the least redundant videos first, and of equal margins the replicas, the most watched first.
 func compareTasks(left, right task) int {
-	return cmp.Or(cmp.Compare(left.margin, right.margin), cmp.Compare(left.kind, right.kind), cmp.Compare(left.rank, right.rank))
+	return cmp.Or(cmp.Compare(left.margin, right.margin), cmp.Compare(left.kind, right.kind), cmp.Compare(left.rank, right.rank),
+		cmp.Compare(right.demand.viewsPerSecond, left.demand.viewsPerSecond))
 }
 
 // addOutcomes adds the tasks that are not done to the outcomes of their buckets.

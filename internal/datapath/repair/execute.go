@@ -128,6 +128,10 @@ func countWrittenBytes(getCodec func(group uint32) *erasure.Codec, batch []*task
 func (repairer *Repairer) selectDueTasks(view peer.View, current page, batch []*task) []*task {
 	marginLimit := repairer.backlog.getMarginLimit(current, batch[0].kind, time.Now())
 	return slices.DeleteFunc(batch, func(item *task) bool {
+		if item.demand.shouldAwaitDemotion(view, item.id) {
+			item.state = taskSuperseded
+			return true
+		}
 		return repairer.backlog.getCurrentMargin(item) > marginLimit || repairer.completeIfObsolete(view, item)
 	})
 }

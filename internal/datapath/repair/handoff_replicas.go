@@ -32,6 +32,9 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 	if len(ids) == 0 || !canDropReplica(view.Map, group, targets, required) {
 		return
 	}
+	if view.HoldsSlotIn(group, view.GetCandidateSlots(group)) { // No move waits for this node.
+		ids = excludeDemotingVideos(ctx, view, ids)
+	}
 	thirdCandidates := view.GetResponsiveSlots(group, view.GetCandidateSlots(group)&^view.GetPrimarySlots(group)&^required)
 	for len(ids) > 0 && ctx.Err() == nil {
 		var batch []videoid.ID

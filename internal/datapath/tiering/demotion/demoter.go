@@ -11,6 +11,8 @@ package demotion
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -48,6 +50,8 @@ type Demoter struct {
 	// forced holds the calls of Demote, and unpinned those of Release.
 	forced, unpinned *forcedQueue
 	releases         releaseLog
+	// failingSince is the end of the first scheduled batch that has failed after the last one that has not, or nil.
+	failingSince atomic.Pointer[time.Time]
 
 	demotionCount prometheus.Counter
 	dueCount      prometheus.Gauge
@@ -68,6 +72,7 @@ func NewDemoter(ctx context.Context, options Options) *Demoter {
 	demoter.forced = newForcedQueue(demoter.demoteForced)
 	demoter.unpinned = newForcedQueue(demoter.demoteUnpinned)
 	peer.Handle(options.Network, wire.Commit, demoter.handleCommit)
+	peer.Handle(options.Network, wire.DescribeDemand, demoter.handleDescribeDemand)
 	peer.Handle(options.Network, wire.Release, demoter.handleRelease)
 	return demoter
 }

@@ -78,7 +78,7 @@ func (tracker *Tracker) ListHottestVideos(limit int) []HotVideo {
 			continue
 		}
 		tracker.Local.VisitReplicas(group, func(replica localstore.Replica) {
-			rate := tracker.getViewRate(replica.ID)
+			rate := tracker.GetViewRate(replica.ID)
 			index, _ := slices.BinarySearchFunc(hottest, rate, func(video HotVideo, rate float64) int { return cmp.Compare(rate, video.ViewsPerSecond) })
 			if rate > 0 && index < limit {
 				hottest = slices.Insert(hottest, index, HotVideo{ID: replica.ID.String(), ViewsPerSecond: rate})

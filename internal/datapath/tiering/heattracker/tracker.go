@@ -172,7 +172,8 @@ func (tracker *Tracker) explainVideo(id videoid.ID, replica localstore.Replica, 
 	return tracker.engine.Explain(tracker.describeVideo(id), policyReplica, time.Now())
 }
 
-func (tracker *Tracker) getViewRate(id videoid.ID) float64 {
+// GetViewRate returns a video's current views per second in this region.
+func (tracker *Tracker) GetViewRate(id videoid.ID) float64 {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	return tracker.currentRates.GetViewsPerSecond(id.GetHash(), time.Now())
