@@ -917,6 +917,7 @@ components:
         striped_video_bytes: *count
         unready_groups: *count
         repair_queue_records: *count
+        repair_remaining_seconds: {type: integer, description: 'The time until the repair queue is empty at its recent rate, or 0. The totals have the maximum'}
         repaired_records: *count
         handed_off_records: *count
         demotion_queue_replicas: *count

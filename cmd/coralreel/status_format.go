@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -112,8 +113,12 @@ func printHealth(table io.Writer, health status.Health) {
 }
 
 func printProgress(table io.Writer, report status.Report, isDemotionPaused bool) {
-	fmt.Fprintf(table, "Repair\t%s records queued, %s repaired; %s groups catching up\n",
-		formatInteger(report.RepairQueue), formatInteger(report.RepairedRecords), formatInteger(report.UnreadyGroups))
+	remaining := ""
+	if report.RepairRemainingSeconds > 0 {
+		remaining = "; done in about " + strings.TrimSpace(humanize.RelTime(time.Unix(0, 0), time.Unix(report.RepairRemainingSeconds, 0), "", ""))
+	}
+	fmt.Fprintf(table, "Repair\t%s records queued, %s repaired; %s groups catching up%s\n",
+		formatInteger(report.RepairQueue), formatInteger(report.RepairedRecords), formatInteger(report.UnreadyGroups), remaining)
 	fmt.Fprintf(table, "Migration\tdemotion %s; %s replicas queued; %s demoted, %s promoted\n",
 		formatDemotion(isDemotionPaused), formatInteger(report.DemotionQueue), formatInteger(report.Demotions), formatInteger(report.Promotions))
 }

@@ -42,15 +42,16 @@ type Report struct {
 	// StripedVideoBytes is the estimated share of their videos' bytes that the fragments stand for.
 	StripedVideoBytes int64 `json:"striped_video_bytes"`
 
-	UnreadyGroups        int64 `json:"unready_groups"`
-	RepairQueue          int64 `json:"repair_queue_records"`
-	RepairedRecords      int64 `json:"repaired_records"`
-	HandedOffRecords     int64 `json:"handed_off_records"`
-	DemotionQueue        int64 `json:"demotion_queue_replicas"`
-	Demotions            int64 `json:"demotions"`
-	Promotions           int64 `json:"promotions"`
-	Rebuilds             int64 `json:"rebuilds"`
-	CrossRegionSentBytes int64 `json:"cross_region_sent_bytes"`
+	UnreadyGroups          int64 `json:"unready_groups"`
+	RepairQueue            int64 `json:"repair_queue_records"`
+	RepairRemainingSeconds int64 `json:"repair_remaining_seconds"` // 0 if unknown. A sum has the maximum.
+	RepairedRecords        int64 `json:"repaired_records"`
+	HandedOffRecords       int64 `json:"handed_off_records"`
+	DemotionQueue          int64 `json:"demotion_queue_replicas"`
+	Demotions              int64 `json:"demotions"`
+	Promotions             int64 `json:"promotions"`
+	Rebuilds               int64 `json:"rebuilds"`
+	CrossRegionSentBytes   int64 `json:"cross_region_sent_bytes"`
 
 	Reads       int64 `json:"reads"`
 	FailedReads int64 `json:"failed_reads"` // Answered with 5xx.
@@ -91,6 +92,7 @@ func (report *Report) getMetricFields() map[string]*int64 {
 	return map[string]*int64{
 		"coralreel_unready_groups":                &report.UnreadyGroups,
 		"coralreel_repair_queue_records":          &report.RepairQueue,
+		"coralreel_repair_remaining_seconds":      &report.RepairRemainingSeconds,
 		"coralreel_repaired_records_total":        &report.RepairedRecords,
 		"coralreel_handed_off_records_total":      &report.HandedOffRecords,
 		"coralreel_demotion_queue_videos":         &report.DemotionQueue,
@@ -117,10 +119,11 @@ func (report *Report) add(other Report) {
 	report.Fragments += other.Fragments
 	report.FragmentBytes += other.FragmentBytes
 	report.StripedVideoBytes += other.StripedVideoBytes
-	otherFields := other.getMetricFields()
+	otherFields, remainingSeconds := other.getMetricFields(), max(report.RepairRemainingSeconds, other.RepairRemainingSeconds)
 	for name, field := range report.getMetricFields() {
 		*field += *otherFields[name]
 	}
+	report.RepairRemainingSeconds = remainingSeconds
 	report.Reads += other.Reads
 	report.FailedReads += other.FailedReads
 	report.Uploads += other.Uploads

@@ -17,6 +17,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,7 @@ type Repairer struct {
 	latestRound    atomic.Pointer[summaryRound]
 	hasCaughtUp    bool // This process has had every group ready. Only runSync uses it.
 	backlog        backlog
+	progress       progress
 	isBackfilling  atomic.Bool // runBackfill is working on the backlog.
 	sums           *partialsum.Rebuilder
 	decodedBytes   *semaphore.Weighted
@@ -114,6 +116,8 @@ func NewRepairer(options Options) *Repairer {
 	repairer.SetRate(options.BytesPerSecond)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_repair_queue_records", Help: "Replicas and fragments that this node lacks, including those that it cannot repair at present."},
 		func() float64 { return float64(repairer.backlog.countMissingRecords(repairer.newOwnCounter())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_repair_remaining_seconds", Help: "Time until the repair queue is empty at its recent rate, or 0 if it is not declining."},
+		func() float64 { return math.Ceil(repairer.estimateRemainingTime().Seconds()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_unready_groups", Help: "Groups that this node does not serve until it has their tombstones."},
 		func() float64 { return float64(repairer.countGroupsExcept(options.Local.Groups.IsServing)) })
 	peer.Handle(options.Network, wire.ConfirmCopy, options.Local.HandleConfirmCopy)

@@ -26,6 +26,7 @@ func (repairer *Repairer) runScan(ctx context.Context) {
 	for repairer.scanTrigger.Wait(ctx, time.Hour) {
 		if round := repairer.latestRound.Load(); round != nil {
 			moveStarts = repairer.scanGroups(ctx, round, moveStarts)
+			repairer.estimateRemainingTime() // The estimate needs samples from before it is first read.
 			repairer.backfillTrigger.Fire()
 		}
 	}

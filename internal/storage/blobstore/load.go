@@ -48,7 +48,9 @@ func (store *DiskStore) LoadRanges(ranges []Range) {
 
 // mergeRanges sorts ranges, and joins those that are at most maxLoadGapBytes apart.
 func mergeRanges(ranges []segmentRange) (merged []segmentRange) {
-	slices.SortFunc(ranges, func(a, b segmentRange) int { return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.start, b.start)) })
+	slices.SortFunc(ranges, func(a, b segmentRange) int {
+		return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.start, b.start))
+	})
 	for _, next := range ranges {
 		if last := len(merged) - 1; last >= 0 && merged[last].segment == next.segment && next.start <= merged[last].end+maxLoadGapBytes {
 			merged[last].end = max(merged[last].end, next.end)
