@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 )
 
@@ -27,9 +28,10 @@ func (store *DiskStore) startVolume(volume *volume) {
 		volume.maintenance.start(func() { store.runMaintenance(volume) })
 	} else if volume.lock != nil { // It failed after it was opened.
 		store.startHandlerOnce(volume)
-	} else if cause := volume.checkHealthy(); isTransient(cause) || errors.Is(cause, ErrUnformatted) {
-		volumeIndex := slices.Index(store.volumes.Load().volumes, volume)
+	} else if cause, volumeIndex := volume.checkHealthy(), slices.Index(store.volumes.Load().volumes, volume); isTransient(cause) || errors.Is(cause, ErrUnformatted) {
 		store.failureHandlers.Go(func() { store.recoverVolume(volumeIndex, volume) })
+	} else if !errors.Is(cause, ErrOpening) {
+		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })
 	}
 }
 
@@ -65,6 +67,7 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 			}
 		})
 	case errors.Is(closeErr, errIndexFatal):
+		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })
 	case errors.Is(cause, ErrUnformatted):
 		store.failureHandlers.Go(func() { store.joinAfterMount(volumeIndex) })
 	case errors.Is(cause, errRestoreInProgress):
@@ -77,6 +80,22 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 		store.joinVolume(store.startOpening(volumeIndex, nil))
 	case errors.Is(cause, errIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:
 		store.joinVolume(store.startOpening(volumeIndex, cause))
+	default:
+		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })
+	}
+}
+
+// joinAfterReplacement opens the directory of a failed volume once that holds another one, which has never served.
+func (store *DiskStore) joinAfterReplacement(volumeIndex int, failed *volume) {
+	spec := &store.specs[volumeIndex]
+	for store.sleepUnlessClosed(idleDelay) {
+		if !errors.Is(spec.checkExists(stateFileName), fs.ErrNotExist) {
+			continue
+		}
+		if current, _, err := spec.readCodec(); err == nil && (failed.codec == nil || *current != *failed.codec) {
+			store.joinVolume(store.startOpening(volumeIndex, nil))
+			return
+		}
 	}
 }
 
