@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// pageRecordCount is the number of missing records at which a page is full.
-	pageRecordCount = 4096
+	// A page is full with pageRecordCount missing records in minPageBucketCount buckets, or with maxPageRecordCount in any.
+	// Each holder has a bucket on one disk, so a page of few buckets would leave most disks idle.
+	pageRecordCount    = 4096
+	minPageBucketCount = 32
+	maxPageRecordCount = 512 << 10
 	// maxListedPerRecord bounds the IDs that a page lists, as a multiple of pageRecordCount.
 	maxListedPerRecord = 32
 	// A margin is the number of further records that a video can lose and stay readable.
@@ -166,7 +169,8 @@ func (backlog *backlog) takePage(now time.Time) (taken page) {
 	})
 	recordCount := 0
 	for _, next := range waiting {
-		if recordCount >= pageRecordCount || recordCount > 0 && next.getPrecedence(now) != taken.precedence {
+		isFull := recordCount >= pageRecordCount && len(taken.buckets) >= minPageBucketCount || recordCount >= maxPageRecordCount
+		if isFull || recordCount > 0 && next.getPrecedence(now) != taken.precedence {
 			break
 		}
 		next.isInPage = true

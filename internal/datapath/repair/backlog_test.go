@@ -14,7 +14,7 @@ import (
 
 // newFullBucket returns a bucket that fills a page.
 func newFullBucket(group uint32, kind blobstore.Kind, minMargin int) *bucket {
-	return &bucket{bucketKey: bucketKey{group: group, kind: kind}, missingCount: pageRecordCount, redundancy: redundancy{minMargin: minMargin}}
+	return &bucket{bucketKey: bucketKey{group: group, kind: kind}, missingCount: maxPageRecordCount, redundancy: redundancy{minMargin: minMargin}}
 }
 
 func requirePage(t *testing.T, queue *backlog, now time.Time, expectedGroups ...uint32) page {
@@ -31,7 +31,7 @@ func requirePage(t *testing.T, queue *backlog, now time.Time, expectedGroups ...
 }
 
 func failPage(queue *backlog, failed page, now time.Time) {
-	queue.finishPage(failed, map[bucketKey]outcome{failed.buckets[0].bucketKey: {hasFailed: true, missingCount: pageRecordCount}}, now)
+	queue.finishPage(failed, map[bucketKey]outcome{failed.buckets[0].bucketKey: {hasFailed: true, missingCount: maxPageRecordCount}}, now)
 }
 
 // Each bucket has records of random margins, of which the backlog knows only a lower bound. Comparisons
@@ -68,7 +68,7 @@ func TestBacklogYieldsRecordsInOrderOfMargin(t *testing.T) {
 				case !result.hasDeferred:
 					result.hasDeferred, result.deferredMargin = true, margin
 				}
-				result.missingCount = pageRecordCount
+				result.missingCount = maxPageRecordCount
 				outcomes[key] = result
 				return false
 			})
@@ -85,7 +85,8 @@ func TestBacklogYieldsRecordsInOrderOfMargin(t *testing.T) {
 
 func TestPageIsBounded(t *testing.T) {
 	testCases := map[string]struct{ missingCount, listedCount, expectedBucketCount int }{
-		"empty node": {1024, 1024, 4}, "few missing": {1, 32 * 1024, 4}, "small buckets": {1, 1, 100},
+		"empty node": {64, 64, 64}, "few missing": {1, 32 * 64, 64}, "small buckets": {1, 1, 100},
+		"large buckets": {1024, 1024, 32}, "very large buckets": {128 << 10, 128 << 10, 4},
 	}
 	for name, testCase := range testCases {
 		var buckets []*bucket
@@ -167,7 +168,7 @@ func TestPageOfEarlierComparisonCompletesNoBucket(t *testing.T) {
 	earlier := requirePage(t, queue, now, 1)
 	queue.replace([]*bucket{newFullBucket(1, fragmentKind, 0)}, []placement.MoveEnd{{Group: 1}}, now)
 	queue.finishPage(earlier, nil, now)
-	if ends, queueCount := queue.listFilledEnds(), queue.countMissingRecords(func(bucketKey) int { return 0 }); len(ends) != 0 || queueCount != pageRecordCount {
+	if ends, queueCount := queue.listFilledEnds(), queue.countMissingRecords(func(bucketKey) int { return 0 }); len(ends) != 0 || queueCount != maxPageRecordCount {
 		t.Errorf("ends=%v queueCount=%d after a page of an earlier comparison", ends, queueCount)
 	}
 	queue.finishPage(requirePage(t, queue, now, 1), nil, now)
