@@ -86,6 +86,8 @@ type task struct {
 	state taskState
 	// isLost is set, with taskFailed, if no member of the cluster can supply what the video's stripe lacks.
 	isLost bool
+	// run is set by orderTasks.
+	run uint32
 	// demand is set for a replica, by assessReplicas.
 	demand demand
 }

@@ -92,7 +92,7 @@ func (repairer *Repairer) waitForNeighbors(ctx context.Context, current page, ne
 	}
 }
 
-// cutTaskBatch returns a prefix of tasks with one kind and rank, and the rest. Unless it is a single
+// cutTaskBatch returns a prefix of tasks with one kind, rank and run, and the rest. Unless it is a single
 // task, the prefix writes at most maxWrittenBytes.
 func cutTaskBatch(tasks []*task, getCodec func(group uint32) *erasure.Codec, maxWrittenBytes int64) (batch, rest []*task) {
 	if batch = tasks[:min(len(tasks), maxBatchTaskCount)]; batch[0].slots.Count() == 1 && batch[0].sumSources != 0 {
@@ -103,7 +103,7 @@ func cutTaskBatch(tasks []*task, getCodec func(group uint32) *erasure.Codec, max
 	var writtenBytes int64
 	for index, item := range batch {
 		writtenBytes += int64(item.slots.Count()) * getRecordBytes(getCodec, item)
-		if index > 0 && (writtenBytes > maxWrittenBytes || item.kind != batch[0].kind || item.rank != batch[0].rank) {
+		if index > 0 && (writtenBytes > maxWrittenBytes || item.kind != batch[0].kind || item.rank != batch[0].rank || item.run != batch[0].run) {
 			return tasks[:index], tasks[index:]
 		}
 	}

@@ -1,16 +1,24 @@
 package blobstore
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
 // maxLoadGapBytes is the distance up to which a hard disk reads the bytes between two ranges sooner than it seeks.
 const maxLoadGapBytes = 1 << 20
+
+// CompareLogOrder orders videos by group, bucket and upload time. Neighbors in that order are usually on one volume.
+func CompareLogOrder(left, right videoid.ID) int {
+	return cmp.Or(cmp.Compare(left.GetGroup(), right.GetGroup()), cmp.Compare(left.GetBucket(), right.GetBucket()),
+		left.GetCreatedAt().Compare(right.GetCreatedAt()), bytes.Compare(left[:], right[:]))
+}
 
 // segmentRange is a range of a segment's file.
 type segmentRange struct {
