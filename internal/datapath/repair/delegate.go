@@ -24,7 +24,7 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 	results := make([]writeResult, len(batch))
 	var remaining []*task
 	var remainingIndexes []int
-	for index, stored := range delegateTasks(ctx, view, batch) {
+	for index, stored := range repairer.delegateTasks(ctx, view, batch) {
 		if results[index].stored = stored; !view.HoldsSlotIn(batch[index].id.GetGroup(), stored) {
 			batch[index].slots &^= stored
 			remaining, remainingIndexes = append(remaining, batch[index]), append(remainingIndexes, index)
@@ -47,7 +47,7 @@ func shouldDelegate(view peer.View, item *task) bool {
 }
 
 // delegateTasks returns the slots of each task that a delegate has written.
-func delegateTasks(ctx context.Context, view peer.View, batch []*task) (stored []clustermap.SlotSet) {
+func (repairer *Repairer) delegateTasks(ctx context.Context, view peer.View, batch []*task) (stored []clustermap.SlotSet) {
 	stored = make([]clustermap.SlotSet, len(batch))
 	var request wire.RebuildRequest
 	var indexes []int
@@ -65,7 +65,9 @@ func delegateTasks(ctx context.Context, view peer.View, batch []*task) (stored [
 	}
 	if response, err := peer.Call(ctx, view, delegate, wire.RebuildFragments, &request, replicate.GetBulkOptions()); err == nil && len(response.Stored) == len(indexes) {
 		for position, index := range indexes {
-			stored[index] = response.Stored[position] & batch[index].slots
+			entry, _ := repairer.Local.Blobs.GetEntry(batch[index].id) // Uncommitted disks store a fragment without acknowledging it.
+			ownSlot, _ := view.FindSlot(batch[index].id.GetGroup(), view.Self)
+			stored[index] = (response.Stored[position] | clustermap.SlotSet(entry.Fragments&(1<<ownSlot))) & batch[index].slots
 		}
 	}
 	return stored
