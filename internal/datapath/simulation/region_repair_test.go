@@ -57,7 +57,7 @@ func TestRebuiltRegionReceivesOnlyItsFragments(t *testing.T) {
 	simulateRegionRepair(t, func(cluster *cluster) {
 		cluster.setInterceptor(func(current step) error {
 			isRead := current.method == uint8(wire.ReadShards) || current.method == uint8(wire.SumShards)
-			if isRead && !current.isResponse && current.caller.node.region == 0 {
+			if isRead && !current.isResponse && current.caller.region == 0 {
 				readCount.Add(1)
 			}
 			return nil

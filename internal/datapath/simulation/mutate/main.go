@@ -54,7 +54,7 @@ func main() {
 
 func listAllGuards() []guard {
 	return slices.Concat(
-		listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards(),
+		listGuards(), listStoreGuards(), listRepairGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards(),
 		listIdentityGuards())
 }
 
