@@ -84,6 +84,6 @@ func TestRecordsOutsideTheirPreferredVolumeAreRead(t *testing.T) {
 	})
 	storetest.ExpectRecords(t, harness, records...)
 	for _, record := range records {
-		harness.expectTryRead(record, hasCachestat())
+		harness.expectTryRead(record, supportsTryRead(t))
 	}
 }
