@@ -15,6 +15,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -27,12 +28,17 @@ const (
 	maxReplayHalfLife = time.Minute
 	// minSliceKiB bounds the requests of a step, which are all in memory.
 	minSliceKiB = 64
+	// The bounds of stripe.head_bytes, and of a simulated prefetch.
+	minHeadKiB, maxHeadKiB = 256, 4096
 )
 
 type simulateFlags struct {
 	command                        *cobra.Command
 	seed                           uint64
 	readCount                      int64
+	prefetchKiB, headKiB           uint16
+	headRegionCount                int
+	fastHeadPercent                float64
 	dayCount, sliceKiB             uint16
 	workloadName, logPath          string
 	plotPath, directory            string
@@ -72,6 +78,10 @@ func newSimulateCommand() *cobra.Command {
 	flagSet.Uint16Var(&flags.sliceKiB, "slice-kib", 0, "divide each read into range requests of this many KiB, as a CDN does")
 	flagSet.DurationVar(&flags.halfLife, "half-life", policy.DefaultHalfLife, "value of heat.half_life; doubled by default from width 11")
 	flagSet.IntVar(&flags.stripeWidth, "stripe-width", config.Default().Stripe.Width, "value of stripe.width")
+	flagSet.Uint16Var(&flags.prefetchKiB, "prefetch-kib", 0, "simulate a feed: add ten prefetches of 200 KB up to this many KiB for each read")
+	flagSet.Uint16Var(&flags.headKiB, "head-kib", minHeadKiB, "value of stripe.head_bytes, in KiB")
+	flagSet.IntVar(&flags.headRegionCount, "head-regions", policysim.RegionCount, "value of stripe.head_regions")
+	flagSet.Float64Var(&flags.fastHeadPercent, "fast-head-percent", 0, "share of the fast-tier budget that caches heads of 1 MiB")
 	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare,
 		"fast-tier budget, all copies counted, in percent of the library's bytes")
 	flagSet.Float64Var(&flags.storageRatio, "storage-ratio", 0,
@@ -116,6 +126,14 @@ func (flags *simulateFlags) validateSimulationFlags() error {
 	if flags.sliceKiB > 0 && flags.sliceKiB < minSliceKiB {
 		return newUsageError("--slice-kib=%d is below the minimum of %d", flags.sliceKiB, minSliceKiB)
 	}
+	for name, value := range map[string]uint16{"head-kib": flags.headKiB, "prefetch-kib": cmp.Or(flags.prefetchKiB, minHeadKiB)} {
+		if value < minHeadKiB || value > maxHeadKiB {
+			return newUsageError("--%s=%d must be from %d to %d", name, value, minHeadKiB, maxHeadKiB)
+		}
+	}
+	if flags.headRegionCount < 1 || flags.headRegionCount > policysim.RegionCount {
+		return newUsageError("--head-regions=%d must be from 1 to %d", flags.headRegionCount, policysim.RegionCount)
+	}
 	if flags.stripeWidth < clustermap.MinWidth || flags.stripeWidth > clustermap.MaxWidth {
 		return newUsageError("--stripe-width=%d must be from %d to %d", flags.stripeWidth, clustermap.MinWidth, clustermap.MaxWidth)
 	}
@@ -142,8 +160,13 @@ func (flags *simulateFlags) runSimulation() error {
 	if flags.sliceKiB > 0 {
 		trace = policysim.SliceTrace(trace, int64(flags.sliceKiB)<<10)
 	}
+	if flags.prefetchKiB > 0 {
+		trace = policysim.FeedTrace(trace, flags.seed, int64(flags.prefetchKiB)<<10)
+	}
 	ctx, options := flags.command.Context(), policysim.Options{BudgetShare: flags.budgetPercent / 100, Prices: flags.prices}
 	options.StripeWidth = flags.stripeWidth
+	options.HeadLayout = head.Layout{SizeBytes: int64(flags.headKiB) << 10, RegionCount: flags.headRegionCount}
+	options.FastHeadShare = flags.fastHeadPercent / 100
 	options.StorageRatio = flags.storageRatio
 	flags.printProgress("Simulating %.3g days of %d videos...", trace.Duration.Hours()/24, len(trace.Videos))
 	var output simulateOutput
@@ -190,7 +213,7 @@ func (flags *simulateFlags) loadTrace() (*policysim.Trace, error) {
 }
 
 func (flags *simulateFlags) readLog() (*policysim.Trace, error) {
-	if err := flags.rejectFlags("with --log", "seed", "reads", "days", "workload"); err != nil {
+	if err := flags.rejectFlags("with --log", "seed", "reads", "days", "workload", "prefetch-kib"); err != nil {
 		return nil, err
 	}
 	if flags.logPath == "-" {
@@ -207,7 +230,7 @@ func (flags *simulateFlags) readLog() (*policysim.Trace, error) {
 func (flags *simulateFlags) runReplay() error {
 	if err := flags.rejectFlags("with --replay", "reads", "days", "log", "half-life", "budget-percent", "vary-prices", "plot", "slice-kib",
 		"fast-price", "capacity-price", "cross-region-price", "disk-operation-price", "slow-read-price",
-		"stripe-width", "storage-ratio"); err != nil {
+		"stripe-width", "storage-ratio", "prefetch-kib", "head-kib", "head-regions"); err != nil {
 		return err
 	}
 	directory := resolveDirectory(flags.directory)

@@ -53,19 +53,22 @@ type ledger struct {
 	stripe          stripeModel
 	ratioController ratioController // its targetRatio is 0 if budgetShare is fixed
 
-	states       []videoState
-	rebuilds     [][RegionCount]rebuild
-	fastBytes    [RegionCount]int64 // both replicas counted
-	libraryBytes int64
-	stripeBytes  int64
-	totals       totals
+	fastHeadShare float64
+	fastHeads     [RegionCount]fastHeads
+	states        []videoState
+	rebuilds      [][RegionCount]rebuild
+	fastBytes     [RegionCount]int64 // both replicas counted
+	libraryBytes  int64
+	stripeBytes   int64
+	totals        totals
 }
 
 func newLedger(trace *Trace, options Options) *ledger {
 	l := &ledger{
 		videos:          trace.Videos,
 		budgetShare:     options.BudgetShare,
-		stripe:          newStripeModel(options.StripeWidth),
+		stripe:          newStripeModel(options),
+		fastHeadShare:   options.FastHeadShare,
 		ratioController: ratioController{targetRatio: options.StorageRatio},
 		states:          make([]videoState, len(trace.Videos)),
 		rebuilds:        make([][RegionCount]rebuild, len(trace.Videos)),
@@ -131,21 +134,26 @@ func (l *ledger) deleteVideo(video VideoIndex) {
 
 func (l *ledger) serveRead(read Read) {
 	isCold := !l.hasReplicas(read.Video, int(read.Region))
-	if isCold {
+	if isCold && read.IsPrefetch {
+		l.servePrefetch(read)
+	} else if isCold {
 		l.rebuildRange(read)
 	}
-	if read.StartFraction == 0 {
+	if read.startsView() {
 		if l.totals.readCount++; isCold {
 			l.totals.slowReadCount++
 		}
 	}
 }
 
+func countChunks(fraction float32, videoBytes int64) int64 {
+	return int64(math.Ceil(float64(fraction) * float64(videoBytes) / videoid.ChunkBytes))
+}
+
 // rebuildRange fetches the chunks of read that the regional owner has not retained.
 func (l *ledger) rebuildRange(read Read) {
 	sizeBytes, now := l.videos[read.Video].SizeBytes, read.Time
-	chunkCount := int64(math.Ceil(float64(read.Fraction) * float64(sizeBytes) / videoid.ChunkBytes))
-	prefixBytes := min(sizeBytes, chunkCount*videoid.ChunkBytes)
+	prefixBytes := min(sizeBytes, countChunks(read.Fraction, sizeBytes)*videoid.ChunkBytes)
 	retained := &l.rebuilds[read.Video][read.Region]
 	if now >= retained.expiresAt {
 		retained.prefixBytes = 0

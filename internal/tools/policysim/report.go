@@ -3,6 +3,7 @@ package policysim
 import (
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/policy"
 )
 
@@ -11,8 +12,9 @@ type Report struct {
 	Trace       TraceSummary  `json:"trace"`
 	BudgetShare float64       `json:"budget_share"`
 	Prices      policy.Prices `json:"prices"`
-	StripeWidth int           `json:"stripe_width"`
-	Policies    []Result      `json:"policies"`
+	headLayout  head.Layout
+	StripeWidth int      `json:"stripe_width"`
+	Policies    []Result `json:"policies"`
 	// Extensions are reference policies improved beyond their original design.
 	Extensions []Result `json:"extensions"`
 	// StorageRatio is Options.StorageRatio. If it is set, BudgetShare is what the stripes of all videos leave of it.
@@ -53,6 +55,8 @@ type Result struct {
 	// SeeksPerRead and DiskSecondsPerRead are the modelled work of all capacity disks, divided by all reads.
 	SeeksPerRead       float64 `json:"modelled_seeks_per_read"`
 	DiskSecondsPerRead float64 `json:"modelled_disk_seconds_per_read"`
+	// CrossRegionBytesPerRead counts the bytes of rebuilds and heads that cross regions, divided by all reads.
+	CrossRegionBytesPerRead float64 `json:"cross_region_bytes_per_read"`
 }
 
 // Costs are dollars by cause.
@@ -146,7 +150,8 @@ func (s *simulation) computeResult(trace *Trace, prices policy.Prices) Result {
 		MovesPerDay:   float64(t.Promotions+t.releaseCount) / (measured / float64(day)),
 		Counters:      t.Counters,
 
-		SeeksPerRead:       divideOrZero(float64(t.capacityDisks.seekCount), float64(t.readCount)),
-		DiskSecondsPerRead: divideOrZero(t.capacityDisks.computeBusySeconds(), float64(t.readCount)),
+		CrossRegionBytesPerRead: divideOrZero(t.crossRegionBytes, float64(t.readCount)),
+		SeeksPerRead:            divideOrZero(float64(t.capacityDisks.seekCount), float64(t.readCount)),
+		DiskSecondsPerRead:      divideOrZero(t.capacityDisks.computeBusySeconds(), float64(t.readCount)),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/platform/config"
 )
@@ -30,6 +31,10 @@ type Options struct {
 	Prices      policy.Prices
 	// StripeWidth is stripe.width.
 	StripeWidth int
+	// HeadLayout is stripe.head_bytes and stripe.head_regions.
+	HeadLayout head.Layout
+	// FastHeadShare is the share of the fast-tier budget that caches the heads of prefetched videos.
+	FastHeadShare float64
 	// StorageRatio, unless it is 0, replaces BudgetShare: each policy gets the budget at which its
 	// Result.StorageRatio has this value. A policy without demand for that budget stays below it.
 	StorageRatio float64
@@ -39,6 +44,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		BudgetShare: cmp.Or(o.BudgetShare, DefaultBudgetShare), Prices: o.Prices.WithDefaults(),
 		StripeWidth: cmp.Or(o.StripeWidth, config.Default().Stripe.Width), StorageRatio: o.StorageRatio,
+		HeadLayout: o.HeadLayout, FastHeadShare: o.FastHeadShare,
 	}
 }
 
@@ -96,7 +102,7 @@ func (s *simulation) runStep(step *Step, warmUp time.Duration) {
 	s.ledger.sampleStorage()
 	for _, read := range step.Reads {
 		// The reference policies count requests, so they see only the first one of a view.
-		if _, isProduction := s.policies[read.Region].(*productionPolicy); isProduction || read.StartFraction == 0 {
+		if _, isProduction := s.policies[read.Region].(*productionPolicy); isProduction || read.startsView() {
 			s.policies[read.Region].handleRead(read)
 		} else {
 			s.ledger.serveRead(read)
@@ -138,7 +144,7 @@ func simulateVariants(ctx context.Context, trace *Trace, options Options, varian
 		}
 		if step.Start >= trace.WarmUp {
 			for _, read := range step.Reads {
-				if read.StartFraction == 0 {
+				if read.startsView() {
 					readCounts[read.Video]++
 				}
 			}
@@ -147,7 +153,7 @@ func simulateVariants(ctx context.Context, trace *Trace, options Options, varian
 	}
 	report := Report{
 		Trace: summarizeTrace(trace, readCounts), BudgetShare: options.BudgetShare, Prices: options.Prices,
-		StripeWidth: options.StripeWidth, StorageRatio: options.StorageRatio,
+		StripeWidth: options.StripeWidth, StorageRatio: options.StorageRatio, headLayout: options.HeadLayout,
 	}
 	for _, result := range selectBestResults(simulations, trace, options.Prices) {
 		if result.Name == PolicyTinyLFUSized {

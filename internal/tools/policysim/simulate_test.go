@@ -148,7 +148,7 @@ func TestLedgerChargesAScriptedTrace(t *testing.T) {
 		t.Errorf("counters=%+v, expected %+v", actual.Counters, expected)
 	}
 	// The promoted video is released at step 65, after 16 idle half-lives, and the upload at step 8.
-	stripeBytes := float64(newStripeModel(9).computeStoredBytes(sizeBytes))
+	stripeBytes := float64(newStripeModel(Options{StripeWidth: 9}).computeStoredBytes(sizeBytes))
 	fastByteSteps := (2*64.5 + 6*8) * sizeBytes
 	for name, values := range map[string][2]float64{
 		"rebuildShare":  {actual.RebuildShare, 8.0 / 13},

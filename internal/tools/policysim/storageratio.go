@@ -38,7 +38,7 @@ func (controller *ratioController) updateBudgetShare(stripeShare, fastShare floa
 
 // computeAvailableShare returns the part of options.StorageRatio that is left if every video of trace has a stripe.
 func computeAvailableShare(trace *Trace, options Options) (float64, error) {
-	stripe := newStripeModel(options.StripeWidth)
+	stripe := newStripeModel(options)
 	var stripeBytes, videoBytes float64
 	for _, video := range trace.Videos {
 		stripeBytes += float64(stripe.computeStoredBytes(video.SizeBytes))

@@ -14,20 +14,22 @@ const (
 	blockChecksumBytes = 4
 )
 
-// stripeModel has the costs that follow from the stripe width.
+// stripeModel has the costs that follow from the stripe width and the heads.
 type stripeModel struct {
 	width, dataFragmentCount int
 	codec                    *erasure.Codec
+	headLayout               head.Layout
 }
 
-func newStripeModel(width int) stripeModel {
-	return stripeModel{width, clustermap.CountDataFragments(width), erasure.NewCodec(width)}
+func newStripeModel(options Options) stripeModel {
+	width := options.StripeWidth
+	return stripeModel{width, clustermap.CountDataFragments(width), erasure.NewCodec(width), options.HeadLayout}
 }
 
 // computeStoredBytes returns the bytes of a video's fragment records and commit markers. It omits the indexes.
 func (stripe stripeModel) computeStoredBytes(videoBytes int64) int64 {
 	const commitMarkerCount = RegionCount * clustermap.CandidateCount
-	return stripe.codec.ComputeStripeBytes(videoBytes, head.Layout{}, computeRecordBytes) + commitMarkerCount*computeRecordBytes(0)
+	return stripe.codec.ComputeStripeBytes(videoBytes, stripe.headLayout, computeRecordBytes) + commitMarkerCount*computeRecordBytes(0)
 }
 
 func computeRecordBytes(payloadBytes int64) int64 {

@@ -51,7 +51,7 @@ func SimulateBudgets(ctx context.Context, trace *Trace, base Report) ([]Report, 
 		if factor != 1 {
 			var err error
 			options := Options{BudgetShare: min(factor*base.BudgetShare, unlimitedBudgetShare), Prices: base.Prices}
-			options.StripeWidth = base.StripeWidth
+			options.StripeWidth, options.HeadLayout = base.StripeWidth, base.headLayout
 			if base.StorageRatio > 0 {
 				options.StorageRatio = min(base.StorageRatio+(factor-1)*base.BudgetShare, MaxStorageRatio)
 			}

@@ -45,10 +45,14 @@ type Read struct {
 	Time   time.Duration
 	Video  VideoIndex
 	Region uint8
+	// IsPrefetch marks a read that is no view. It starts at 0.
+	IsPrefetch bool
 	// The range starts at StartFraction of the video's size, and ends at Fraction, in (0, 1].
 	// A read with a positive StartFraction continues a view, and is not counted as another one.
 	StartFraction, Fraction float32
 }
+
+func (read Read) startsView() bool { return read.StartFraction == 0 && !read.IsPrefetch }
 
 // Demand is the true request rate of one video, which only the oracle may use.
 type Demand struct {
