@@ -135,7 +135,6 @@ func TestSteeringBalancesTheLoadAndSavesConnections(t *testing.T) {
 	if max(results[0].maxLoadRatio, results[1].maxLoadRatio) > 2 || results[1].connectionsPerRead > 0.7*results[0].connectionsPerRead {
 		t.Errorf("withoutViewers=%+v withViewers=%+v", results[0], results[1])
 	}
-	t.Logf("results=%+v", results)
 }
 
 // BenchmarkFleet is a simulation of one region of the fleet, and reports no time of interest.

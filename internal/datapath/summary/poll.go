@@ -23,16 +23,17 @@ const (
 
 func (service *Service) handlePoll(ctx context.Context, _ peer.Origin, request *wire.PollRequest) (*wire.PollResponse, error) {
 	view := service.Network.GetView()
-	if request.Root != view.Self {
+	report := wire.NodeReport{Node: view.Self, Condition: service.GetOwnCondition()}
+	if request.Root == view.Self {
+		report.Delay = time.Duration(service.roundDelay.Load())
+		report.IsTimed = report.Delay > latency.GetLateLimit(0)
+	} else {
 		service.recordPoll(request.Root, view.Self)
 		for _, summary := range request.Summaries {
 			service.storeSummary(summary)
 		}
 	}
-	response := &wire.PollResponse{
-		Reports: []wire.NodeReport{{Node: view.Self, Condition: service.GetOwnCondition()}},
-		Samples: service.load.drainSamples(time.Now()),
-	}
+	response := &wire.PollResponse{Reports: []wire.NodeReport{report}, Samples: service.load.drainSamples(time.Now())}
 	if request.IsRelayed {
 		service.pollMembers(ctx, view, view.GetCellPeers(view.Region), *request, response)
 	}
@@ -73,7 +74,8 @@ func (service *Service) pollMembers(
 	for reply := range peer.Broadcast(ctx, view, wire.PollNodes, peer.BuildRequests(members, &request), options) {
 		report := wire.NodeReport{Node: reply.Node, Delay: time.Since(startedAt), IsTimed: true}
 		if reply.Err == nil && len(reply.Response.Reports) == 1 {
-			report.Condition = reply.Response.Reports[0].Condition
+			own := reply.Response.Reports[0]
+			report.Condition, report.Delay = own.Condition, max(report.Delay, own.Delay)
 			response.Samples = append(response.Samples, reply.Response.Samples...)
 		} else if ctx.Err() == nil || view.GetHealth(reply.Node) != health.Responsive {
 			// The transport blames no peer for a pause of this process, or for a delay that all peers show.

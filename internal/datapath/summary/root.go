@@ -84,6 +84,7 @@ func (service *Service) getTimeUntilTakeover(view peer.View) time.Duration {
 // runRounds returns once this node should no longer be the root. An avoided root first tells the region that it is.
 func (service *Service) runRounds(ctx context.Context) {
 	state := &rootState{startedAt: time.Now()}
+	service.roundDelay.Store(0)
 	for {
 		view, startedAt := service.Network.GetView(), time.Now()
 		service.recordPoll(view.Self, view.Self)
@@ -97,9 +98,11 @@ func (service *Service) runRounds(ctx context.Context) {
 			return
 		}
 		isAvoided := findCondition(&previous, view.Self) != routing.Healthy && findCondition(&summary, view.Self) != routing.Healthy
-		if isAvoided || !wait.Sleep(ctx, roundInterval-roundJitter+rand.N(2*roundJitter)-time.Since(startedAt)) || service.isSuperseded() {
+		dueAt := time.Now().Add(max(roundInterval-roundJitter+rand.N(2*roundJitter)-time.Since(startedAt), 0))
+		if isAvoided || !wait.Sleep(ctx, time.Until(dueAt)) || service.isSuperseded() {
 			return
 		}
+		service.roundDelay.Store(int64(time.Since(dueAt)))
 	}
 }
 

@@ -51,6 +51,9 @@ type Service struct {
 	load      loadCounter
 	summaries [clustermap.RegionCount]atomic.Pointer[receivedSummary] // Nil if unknown or expired.
 	callCount prometheus.Counter
+	// roundDelay is the time by which this node has started its latest round late. A root starts a round only while it
+	// runs, so the time of its answer shows none of its stalls.
+	roundDelay atomic.Int64
 
 	mutex sync.Mutex
 	// root is the node whose poll came last, at polledAt. This node's own rounds count too.

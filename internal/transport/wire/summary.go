@@ -57,7 +57,7 @@ type NodeReport struct {
 	Node      clustermap.NodeIndex
 	Condition routing.Condition
 	// Delay is the time by which the node's answer was later than a multiple of the median of its cell.
-	// IsTimed is false for a relay, unless it reports itself as slow.
+	// IsTimed is false for a relay, unless it is a late root or reports itself as slow.
 	Delay   time.Duration
 	IsTimed bool
 }
