@@ -38,7 +38,6 @@ type simulateFlags struct {
 	readCount                      int64
 	prefetchKiB, headKiB           uint16
 	headRegionCount                int
-	fastHeadPercent                float64
 	dayCount, sliceKiB             uint16
 	workloadName, logPath          string
 	plotPath, directory            string
@@ -81,7 +80,6 @@ func newSimulateCommand() *cobra.Command {
 	flagSet.Uint16Var(&flags.prefetchKiB, "prefetch-kib", 0, "simulate a feed: add ten prefetches of 200 KB up to this many KiB for each read")
 	flagSet.Uint16Var(&flags.headKiB, "head-kib", minHeadKiB, "value of stripe.head_bytes, in KiB")
 	flagSet.IntVar(&flags.headRegionCount, "head-regions", policysim.RegionCount, "value of stripe.head_regions")
-	flagSet.Float64Var(&flags.fastHeadPercent, "fast-head-percent", 0, "share of the fast-tier budget that caches heads of 1 MiB")
 	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare,
 		"fast-tier budget, all copies counted, in percent of the library's bytes")
 	flagSet.Float64Var(&flags.storageRatio, "storage-ratio", 0,
@@ -166,7 +164,6 @@ func (flags *simulateFlags) runSimulation() error {
 	ctx, options := flags.command.Context(), policysim.Options{BudgetShare: flags.budgetPercent / 100, Prices: flags.prices}
 	options.StripeWidth = flags.stripeWidth
 	options.HeadLayout = head.Layout{SizeBytes: int64(flags.headKiB) << 10, RegionCount: flags.headRegionCount}
-	options.FastHeadShare = flags.fastHeadPercent / 100
 	options.StorageRatio = flags.storageRatio
 	flags.printProgress("Simulating %.3g days of %d videos...", trace.Duration.Hours()/24, len(trace.Videos))
 	var output simulateOutput

@@ -54,9 +54,6 @@ func (l *ledger) servePrefetch(read Read) {
 	if retained := l.rebuilds[read.Video][read.Region]; read.Time < retained.expiresAt && prefetchBytes <= retained.prefixBytes {
 		return
 	}
-	if l.useFastHead(read) {
-		return
-	}
 	headChunkCounts := l.stripe.headLayout.ListChunkCounts(videoBytes)
 	localBytes := int64(headChunkCounts[(int(read.Video)+int(read.Region))%RegionCount]) * videoid.ChunkBytes
 	disks, remainingBytes := &l.totals.capacityDisks, float64(prefetchBytes-localBytes)

@@ -53,14 +53,12 @@ type ledger struct {
 	stripe          stripeModel
 	ratioController ratioController // its targetRatio is 0 if budgetShare is fixed
 
-	fastHeadShare float64
-	fastHeads     [RegionCount]fastHeads
-	states        []videoState
-	rebuilds      [][RegionCount]rebuild
-	fastBytes     [RegionCount]int64 // both replicas counted
-	libraryBytes  int64
-	stripeBytes   int64
-	totals        totals
+	states       []videoState
+	rebuilds     [][RegionCount]rebuild
+	fastBytes    [RegionCount]int64 // both replicas counted
+	libraryBytes int64
+	stripeBytes  int64
+	totals       totals
 }
 
 func newLedger(trace *Trace, options Options) *ledger {
@@ -68,7 +66,6 @@ func newLedger(trace *Trace, options Options) *ledger {
 		videos:          trace.Videos,
 		budgetShare:     options.BudgetShare,
 		stripe:          newStripeModel(options),
-		fastHeadShare:   options.FastHeadShare,
 		ratioController: ratioController{targetRatio: options.StorageRatio},
 		states:          make([]videoState, len(trace.Videos)),
 		rebuilds:        make([][RegionCount]rebuild, len(trace.Videos)),

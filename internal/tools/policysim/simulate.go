@@ -33,8 +33,6 @@ type Options struct {
 	StripeWidth int
 	// HeadLayout is stripe.head_bytes and stripe.head_regions.
 	HeadLayout head.Layout
-	// FastHeadShare is the share of the fast-tier budget that caches the heads of prefetched videos.
-	FastHeadShare float64
 	// StorageRatio, unless it is 0, replaces BudgetShare: each policy gets the budget at which its
 	// Result.StorageRatio has this value. A policy without demand for that budget stays below it.
 	StorageRatio float64
@@ -44,7 +42,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		BudgetShare: cmp.Or(o.BudgetShare, DefaultBudgetShare), Prices: o.Prices.WithDefaults(),
 		StripeWidth: cmp.Or(o.StripeWidth, config.Default().Stripe.Width), StorageRatio: o.StorageRatio,
-		HeadLayout: o.HeadLayout, FastHeadShare: o.FastHeadShare,
+		HeadLayout: o.HeadLayout,
 	}
 }
 
