@@ -56,6 +56,7 @@ func (machine *Machine) enterColdState(now time.Duration) {
 func (machine *Machine) planHead() {
 	plan := &machine.plan
 	plan.readsCapacityDisks = true
+	plan.maxLateCount = clustermap.RegionCount - 1 // The last head costs one seek, and the stripe one per data fragment.
 	chunkRange := &machine.goal.Request.Range
 	remoteRegions := machine.orderShardRegions()
 	for _, region := range [...]int{machine.region, remoteRegions[0], remoteRegions[1]} {
@@ -141,7 +142,13 @@ func (machine *Machine) shouldLeaveHeads(now time.Duration) bool {
 	return usableCount >= machine.getDataFragmentCount()
 }
 
+// leaveHeads turns to the stripe. The holders whose heads are late would be late with their shards too.
 func (machine *Machine) leaveHeads(now time.Duration) {
+	for index := range machine.plan.sources {
+		if asked := &machine.plan.sources[index]; asked.state == sourcePending && machine.plan.isLate(now, asked) {
+			machine.driver.RecordFailedRead(asked.node)
+		}
+	}
 	machine.headOutcome = headMissed
 	machine.enterState(now, stateGather)
 }

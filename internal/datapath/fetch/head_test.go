@@ -38,6 +38,7 @@ func TestHeadFallsBackToAnotherRegionAndThenToStripe(t *testing.T) {
 		"healthy":          {stall, 0, 1, false, localRoundTrip},
 		"short disk queue": {func(node *fakeNode) { node.diskDelay = 35 * time.Millisecond }, 1, 1, false, 40 * time.Millisecond},
 		"stalled disk":     {stall, 1, 2, false, 150 * time.Millisecond},
+		"two stalled":      {stall, 2, 3, false, 300 * time.Millisecond},
 		"suspect":          {func(node *fakeNode) { stall(node); node.health = health.Suspect }, 1, 2, false, remoteRoundTrip},
 		"down":             {func(node *fakeNode) { node.health = health.Down }, 1, 1, false, remoteRoundTrip},
 		"replaced disk":    {func(node *fakeNode) { node.fragment = wire.StatusMissing }, 1, 2, false, remoteRoundTrip + localRoundTrip},
@@ -47,7 +48,8 @@ func TestHeadFallsBackToAnotherRegionAndThenToStripe(t *testing.T) {
 		"all stalled":      {stall, 3, 3, true, time.Second},
 	} {
 		fake := newFakeDriver(t, video)
-		for region := range testCase.changedRegionCount {
+		remoteRegion := 1 + int(video.id.GetHash()%2) // The first that is asked.
+		for _, region := range []int{0, remoteRegion, 3 - remoteRegion}[:testCase.changedRegionCount] {
 			testCase.change(fake.getHolder(region*testWidth + head.GetPosition(video.id)))
 		}
 		headRegions, hasGathered := fake.fetchStart(t, 0, 1)

@@ -84,6 +84,8 @@ type plan struct {
 	requiredCount int
 	// spareCount is the number of parts that the first requests ask for beyond requiredCount.
 	spareCount int
+	// maxLateCount is a number of late requests that is no sign of a busy cluster, even if it exceeds a fifth.
+	maxLateCount int
 	// The time for which the first requests wait before they leave.
 	localBatchDelay, remoteBatchDelay time.Duration
 
@@ -219,7 +221,7 @@ func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now t
 
 func (plan *plan) lacksParts(expected *expectedParts, countsOverdue bool) bool {
 	parts := expected.onTime
-	if expected.lateCount > max(1, plan.requiredCount/5) {
+	if expected.lateCount > max(1, plan.requiredCount/5, plan.maxLateCount) {
 		parts |= expected.late
 		if countsOverdue {
 			parts |= expected.overdue

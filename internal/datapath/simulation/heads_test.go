@@ -47,6 +47,15 @@ func (cluster *cluster) getHeadSlot(region int, subject *video) int {
 	return region*cluster.width + head.GetPosition(subject.id)
 }
 
+// createColdVideoWithHeadAt returns a video whose head is on the primary at position.
+func (cluster *cluster) createColdVideoWithHeadAt(position int) *video {
+	for {
+		if cold := cluster.createColdVideoOfSize(headVideoBytes); head.GetPosition(cold.id) == position {
+			return cold
+		}
+	}
+}
+
 // getFragmentRecord returns the key and the profile of a fragment, and the length of its payload.
 func getFragmentRecord(subject *video, width, slot int) (record blobstore.Record, payloadBytes int64) {
 	codec := erasure.NewCodec(width)
@@ -175,7 +184,7 @@ func TestColdStartSurvivesFaultsOfHeadHolders(t *testing.T) {
 	}{
 		"one stalled": {stallDisks, 1, 3 * crossRegionRoundTrip},
 		"one crashed": {crashNodes, 1, 2 * crossRegionRoundTrip},
-		"all stalled": {stallDisks, 3, 3 * time.Second},
+		"all stalled": {stallDisks, 3, 15 * crossRegionRoundTrip},
 		"all crashed": {crashNodes, 3, 3 * crossRegionRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -190,6 +199,21 @@ func TestColdStartSurvivesFaultsOfHeadHolders(t *testing.T) {
 					t.Errorf("latency=%v err=%v", latency, err)
 				}
 			})
+		})
+	}
+}
+
+func TestPausedHolderOfHeadDelaysStartByAtMost200Milliseconds(t *testing.T) {
+	t.Parallel()
+	for position := range clustermap.PrimaryCount {
+		simulateWideStripe(t, func(cluster *cluster) {
+			cold := cluster.createColdVideoWithHeadAt(position)
+			defer cluster.pauseNode(cluster.getHolder(position))()
+			startedAt := time.Now()
+			_, err := cluster.readSlice(cluster.getHolder(3), cold, 0, 1)
+			if latency := time.Since(startedAt); err != nil || latency > 200*time.Millisecond {
+				t.Errorf("position=%d latency=%v err=%v", position, latency, err)
+			}
 		})
 	}
 }

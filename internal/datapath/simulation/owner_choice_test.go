@@ -71,7 +71,7 @@ func TestOwnerThatIsSilentDelaysStartByAtMost70Milliseconds(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
 		const maxLatency = 70 * time.Millisecond
-		cold := cluster.createColdVideoOfSize(headVideoBytes)
+		cold := cluster.createColdVideoWithHeadAt(1)
 		defer cluster.pauseNode(cluster.getHolder(0))()
 		startedAt := time.Now()
 		_, err := cluster.readSlice(cluster.getHolder(3), cold, 0, 1)

@@ -12,7 +12,7 @@ import (
 )
 
 // repairFirstFragment wipes the holder of slot 0 after prepare, checks what repair writes there, and returns
-// the bytes that crossed regions per repaired byte.
+// the bytes that crossed regions per repaired byte of the fragment and its head.
 func (cluster *cluster) repairFirstFragment(prepare func(subject *video)) float64 {
 	subject := cluster.createColdVideoOfSize(wire.MaxRangeChunks*videoid.ChunkBytes + 1000)
 	expected, err := cluster.getLocalStore(0).ReadFragment(subject.id, 0)
@@ -30,7 +30,7 @@ func (cluster *cluster) repairFirstFragment(prepare func(subject *video)) float6
 		cluster.finishScenario()
 	}
 	cluster.requireHeads(subject)
-	return float64(crossRegionBytes) / float64(len(expected))
+	return float64(crossRegionBytes) / float64(len(expected)+len(cluster.getLocalStore(0).ReadHead(subject.id, 0)))
 }
 
 func TestRepairSendsOneFragmentAcrossRegions(t *testing.T) {
