@@ -132,7 +132,7 @@ func TestSteeringBalancesTheLoadAndSavesConnections(t *testing.T) {
 		model := feedModel{nodeCount: 48, readsPerSecond: 4000, viralReadsPerSecond: 1000, sessionLength: 20, hasViewers: hasViewers}
 		results = append(results, model.run(clusterMap, 1))
 	}
-	if max(results[0].maxLoadRatio, results[1].maxLoadRatio) > 2 || results[1].connectionsPerRead > 0.7*results[0].connectionsPerRead {
+	if max(results[0].maxLoadRatio, results[1].maxLoadRatio) > 2 || results[1].connectionsPerRead > 0.8*results[0].connectionsPerRead {
 		t.Errorf("withoutViewers=%+v withViewers=%+v", results[0], results[1])
 	}
 }

@@ -15,8 +15,9 @@ const (
 	// A further node has to fetch and cache the video, so it must get at least this much of it.
 	minNodeViewsPerSecond = 0.5
 	minNodeBytesPerSecond = 2 << 20
-	// A video is shared once each node that would cache it gets this many views, and the region at least one a second.
+	// A video is shared once each node that would cache it gets this many views, and the region minSharedViewsPerSecond.
 	minSharedNodeViewsPerSecond = 0.1
+	minSharedViewsPerSecond     = 10
 	// maxSharedCacheShare bounds the part of each cache that shared videos take.
 	maxSharedCacheShare = 0.5
 
@@ -72,7 +73,7 @@ func getMaxNodeShare(nodeCount int) float64 { return 1 / (1 + math.Log(float64(n
 // that have cacheBytes each.
 func (state *popularity) listPopularVideos(nodeCount int, cacheBytes int64) (videos []wire.PopularVideo) {
 	nodeLoadLimit := max(getMaxNodeShare(nodeCount)*state.totalBytesPerSecond/float64(nodeCount), minNodeBytesPerSecond)
-	minSharedViewsPerSecond := max(minSharedNodeViewsPerSecond*float64(nodeCount)/routing.HomeNodeCount, 1)
+	sharingThreshold := max(minSharedNodeViewsPerSecond*float64(nodeCount)/routing.HomeNodeCount, minSharedViewsPerSecond)
 	freeSharedBytes := int64(maxSharedCacheShare * routing.HomeNodeCount * float64(cacheBytes))
 	for _, estimate := range state.estimates {
 		load := float64(estimate.BytesPerSecond)
@@ -80,7 +81,7 @@ func (state *popularity) listPopularVideos(nodeCount int, cacheBytes int64) (vid
 		video := wire.PopularVideo{
 			Hash:      estimate.Hash,
 			NodeCount: int(max(min(load/nodeLoadLimit+1, viewsPerSecond/minNodeViewsPerSecond, float64(nodeCount)), 1)),
-			IsShared:  viewsPerSecond >= minSharedViewsPerSecond && estimate.SizeBytes <= freeSharedBytes,
+			IsShared:  viewsPerSecond >= sharingThreshold && estimate.SizeBytes <= freeSharedBytes,
 		}
 		if video.IsShared {
 			freeSharedBytes -= estimate.SizeBytes
