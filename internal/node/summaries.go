@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/core/routing"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/summary"
 )
@@ -17,11 +15,8 @@ func (backend *backend) startSummaries(ctx context.Context, registerer prometheu
 	backend.summaries = summary.NewService(summary.Options{
 		Network: backend.Network, GetOwnCondition: backend.getCondition, GetCacheBytes: backend.Cache.GetLimitBytes, Registerer: registerer,
 	})
-	backend.applyExperiment(os.Getenv("STEERING_EXPERIMENT"))
 	ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
-	if os.Getenv("STEERING_EXPERIMENT") != "no-summaries" {
-		go backend.summaries.Run(ctx)
-	}
+	go backend.summaries.Run(ctx)
 	return stop
 }
 
@@ -36,19 +31,4 @@ func (backend *backend) getCondition() routing.Condition {
 		return routing.Slow
 	}
 	return routing.Healthy
-}
-
-// applyExperiment selects one of the designs that journal/play-urls.md compares.
-func (backend *backend) applyExperiment(name string) {
-	summaries := backend.summaries
-	switch name {
-	case "always-holder":
-		summaries.GetCacheBytes = func() int64 { return 0 }
-	case "cache-preferred", "cache-repeated":
-		backend.CachesRepeatedMisses = name == "cache-repeated"
-		backend.IsPreferredSource = func(id videoid.ID) bool {
-			isShared := summaries.GetSpread(backend.Network.GetView().Region, id).IsShared
-			return isShared || summaries.GetRanker().IsPreferredSource(summaries.GetOwnNode(), id, summaries)
-		}
-	}
 }

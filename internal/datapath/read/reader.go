@@ -49,10 +49,6 @@ type Options struct {
 	Freshness *freshness.Tracker
 	// HasReplica reports, without I/O, whether this node has a replica of the video.
 	HasReplica func(id videoid.ID) bool
-	// IsPreferredSource, if set, keeps every other video of several chunks out of the cache: always, or with
-	// CachesRepeatedMisses until its second miss.
-	IsPreferredSource    func(id videoid.ID) bool
-	CachesRepeatedMisses bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
 	// CheckFence is the part of CheckServable that a cache hit needs too.
@@ -286,9 +282,6 @@ func (reader *Reader) ServeChild(ctx context.Context, chunkRange wire.ChunkRange
 // isWorthCaching admits a rebuilt range on its second read, by this gateway or recently by any of its region.
 // Most cold videos are read once.
 func (reader *Reader) isWorthCaching(chunkRange wire.ChunkRange, answer *fetch.Answer) bool {
-	if reader.IsPreferredSource != nil && chunkRange.ID.GetChunkCount() > 1 && !reader.IsPreferredSource(chunkRange.ID) {
-		return reader.CachesRepeatedMisses && reader.Cache.RecordMiss(chunkRange.ID, chunkRange.First, int(chunkRange.GetSizeBytes()))
-	}
 	return !answer.Route.IsCommitted || chunkRange.First < answer.Route.RepeatedEnd ||
 		reader.Cache.RecordMiss(chunkRange.ID, chunkRange.First, int(chunkRange.GetSizeBytes()))
 }
