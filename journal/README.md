@@ -120,6 +120,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Audit lines, token names and parallel deletes](audit-lines.md)
 - [Changing addresses, weights and controllers](changing-members.md)
 - [Fencing a former process](fencing.md)
+- [A node is its disks](disk-identity.md)
+- [Added nodes join before they get slots](joining.md)
 - [Kubernetes: repeatable formatting, and manifests](kubernetes.md)
 - [Moving a working region](moving-a-region.md)
 - [Deployment, rotation and memory limits](deployment.md)

@@ -1,5 +1,7 @@
 # Fencing a former process
 
+[The identity of the disks](disk-identity.md) has replaced this design between nodes. Controllers, and clusters whose upgrade is not finalized, still use it.
+
 ## Problem
 
 A certificate names a member, and a machine that was moved or replaced still has it. [Such a process lost videos](bugs/membership/former-process-kept-its-standing.md).

@@ -98,6 +98,16 @@ func (table *GroupTable) followIdentityLocked(view peer.View) (isReplacementComm
 	return isReplacementCommitted
 }
 
+// replaceCommittedIdentity makes the disks that the map names a replacement of themselves. The caller then resets the table, which saves it.
+func (table *GroupTable) replaceCommittedIdentity() {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if view := table.network.GetView(); view.AllowsFormat(clustermap.FormatVersion4) && view.CheckIdentity() == nil {
+		table.identity = drawIdentity(clustermap.OriginReplacement)
+		table.network.SetIdentity(table.identity)
+	}
+}
+
 // WaitForCommit returns once the map names this process's disks. It fails after the time that a controller quorum needs for that.
 func (local *Store) WaitForCommit(ctx context.Context) error {
 	const timeout = 3 * time.Second

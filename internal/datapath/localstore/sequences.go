@@ -34,11 +34,13 @@ type storedSequences struct {
 // Invariants:
 //   - own is fsynced before a peer sees it, so a node whose own is below any peer's value has lost writes.
 //   - own rises only while the GroupTable claims no tombstone that the disks may have lost.
+//   - own rises only on the disks that the map names, so a process that awaits its commit disturbs no running node.
 //   - own follows the wall clock only when a process has caught up, and otherwise rises by one per round. So a former
 //     process that keeps running never passes its replacement.
 type SequenceTable struct {
-	store blobstore.Store
-	own   atomic.Uint64
+	store      blobstore.Store
+	own        atomic.Uint64
+	ownAtStart uint64
 	// hasAdvanced means that own has risen since the start, and since the last proof that it is outdated.
 	hasAdvanced atomic.Bool
 
@@ -61,7 +63,7 @@ func openSequenceTable(store blobstore.Store) (*SequenceTable, error) {
 	if stored.Version != sequenceStateVersion {
 		return nil, fmt.Errorf("load disk sequences: formatVersion=%d expectedFormatVersion=%d", stored.Version, sequenceStateVersion)
 	}
-	table := &SequenceTable{store: store, highest: stored.Highest}
+	table := &SequenceTable{store: store, highest: stored.Highest, ownAtStart: stored.Own}
 	table.own.Store(stored.Own)
 	return table, nil
 }
@@ -111,6 +113,9 @@ func (table *SequenceTable) save(minOwn uint64) error {
 // The caller must have synchronized the tombstones of every group. After a failure the number is
 // unchanged, which only delays the detection of an old disk.
 func (local *Store) AdvanceSequence() {
+	if local.checkIdentity() != nil {
+		return
+	}
 	table, self := local.Sequences, local.Network.GetView().Self
 	next := max(table.getHighest(self), table.GetOwn()) + 1
 	if !table.hasAdvanced.Load() {
@@ -139,11 +144,22 @@ func (table *SequenceTable) getHighest(node clustermap.NodeIndex) uint64 {
 	return table.highest[node]
 }
 
+// isKnownOutdated holds for disks that await their commit, once they have withdrawn their claims. Their number stays low while
+// that of the former process rises, and they catch up again after the commit in any case.
+func (local *Store) isKnownOutdated() bool {
+	view := local.Network.GetView()
+	return view.CheckIdentity() != nil && local.Sequences.getHighest(view.Self) > local.Sequences.GetOwn()
+}
+
 // CheckOwnSequence is MergeSequences for a running node, which a replacement may have stood in for. It acts once per observation,
 // so that a node which cannot save a higher number still catches up.
 func (local *Store) CheckOwnSequence(observedSequence uint64) (wasOutdated bool) {
 	table, self := local.Sequences, local.Network.GetView().Self
 	if observedSequence <= max(table.GetOwn(), table.getHighest(self)) {
+		return false
+	}
+	if local.isKnownOutdated() {
+		table.ObserveSequence(self, observedSequence)
 		return false
 	}
 	// A running lookup or round may have counted this node. Both are void before any other call passes the test above.
@@ -158,12 +174,17 @@ func (local *Store) CheckOwnSequence(observedSequence uint64) (wasOutdated bool)
 func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 	table, self := local.Sequences, local.Network.GetView().Self
 	for _, observed := range sequences {
-		table.ObserveSequence(observed.Node, observed.Sequence)
-		if own := table.GetOwn(); observed.Node == self && observed.Sequence > own {
-			local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
-			if table.hasAdvanced.Store(false); local.Groups.reset(true) {
-				local.AdvanceSequence()
-			}
+		own, isKnown := table.GetOwn(), local.isKnownOutdated()
+		if table.ObserveSequence(observed.Node, observed.Sequence); observed.Node != self || observed.Sequence <= own || isKnown {
+			continue
+		}
+		local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
+		// The loss of a volume clears the number, so only a snapshot starts with a lower one. Its original may still run.
+		if own > 0 && own == table.ownAtStart {
+			local.Groups.replaceCommittedIdentity()
+		}
+		if table.hasAdvanced.Store(false); local.Groups.reset(true) {
+			local.AdvanceSequence()
 		}
 	}
 }

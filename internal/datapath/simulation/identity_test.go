@@ -20,6 +20,11 @@ import (
 // replaceRunningNode starts a replacement of target on empty disks, beside a former process on its present ones. The nodes of
 // outdatedRegion reach the former process, which gets no map from the controllers, and whose own calls fail.
 func (cluster *cluster) replaceRunningNode(target *node, outdatedRegion int) (former *process) {
+	return cluster.startBesideFormerProcess(target, outdatedRegion, func() { cluster.wipeNodes(target) })
+}
+
+// startBesideFormerProcess is replaceRunningNode for the disks that replaceDisks gives to target.
+func (cluster *cluster) startBesideFormerProcess(target *node, outdatedRegion int, replaceDisks func()) (former *process) {
 	cluster.crashNodes(target)
 	machine := &node{index: target.index, name: target.name, region: target.region, machine: target.machine}
 	cluster.withLock(func() { machine.disk, machine.storedMap = target.disk, target.storedMap })
@@ -27,7 +32,7 @@ func (cluster *cluster) replaceRunningNode(target *node, outdatedRegion int) (fo
 	time.Sleep(5 * time.Second)
 	former = cluster.getProcess(machine)
 	cluster.failSteps(func(current step) bool { return current.caller == former })
-	cluster.wipeNodes(target)
+	replaceDisks()
 	cluster.withLock(func() { target.former, target.outdatedRegion = former, outdatedRegion })
 	cluster.startNodes(target)
 	time.Sleep(10 * time.Second)
@@ -119,6 +124,34 @@ func TestFormerProcessCountsTowardNoQuorum(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The snapshot has the identity of its original, and starts without --replace.
+func TestOutdatedSnapshotSupersedesItsRunningOriginal(t *testing.T) {
+	simulateIdentityScenario(t, func(cluster *cluster, requireCounted func(*node, bool)) {
+		target := cluster.getHolder(0)
+		cluster.startBesideFormerProcess(target, 1, cluster.snapshotDisk(target))
+		requireCounted(cluster.getSpareNode(1), false)
+		requireCounted(cluster.getSpareNode(2), true)
+		cluster.stopFormerProcess(target)
+	})
+}
+
+// Without a controller quorum the former process stays the node, and both run their rounds.
+func TestUncommittedReplacementDisturbsNoRunningNode(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		target := cluster.getHolder(0)
+		cluster.setControllerDown(true)
+		processes := []*process{cluster.replaceRunningNode(target, 1), cluster.getProcess(target)}
+		cluster.setInterceptor(nil)
+		for range 6000 {
+			time.Sleep(50 * time.Millisecond)
+			if !processes[0].dataPath.Local.Groups.IsSynced(0) || !processes[1].dataPath.Local.Groups.IsServing(0) {
+				t.Fatalf("after elapsed=%v the former process is unsynced, or the replacement has stopped serving", time.Since(cluster.startedAt))
+			}
+		}
+		cluster.stopFormerProcess(target)
+	})
 }
 
 func TestReplacementIsRefilledButCountsOnlyAfterItsCommit(t *testing.T) {

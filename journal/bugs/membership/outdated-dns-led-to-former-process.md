@@ -12,7 +12,7 @@ A plain refusal, which a firewall or an overload can cause, does not.
 
 **Test.** `TestFormerProcessAcknowledgesNoWriteOfItsOutdatedRegion`.
 
-## Still open
+## Later
 
-If another region has the outdated entry, it answers the former process's pulls, so the rule does not apply. `TestFormerProcessAcknowledgesNoWriteOfAnotherOutdatedRegion` is the expected failure.
-The rule also needs a running region that has found the replacement, takes about a second, and covers no fragment or commit marker.
+The rule did not apply if another region had the outdated entry, needed a running region that had found the replacement, and covered no fragment or commit marker.
+[The identity of the disks](../../disk-identity.md) closed all three. `TestFormerProcessCountsTowardNoQuorum` has replaced the expected failure.

@@ -39,6 +39,16 @@ func listIdentityGuards() []guard {
 			"TestReplacementCatchesUpAgainAfterItsCommit",
 		},
 		{
+			"identity: an outdated snapshot draws a new one", "internal/datapath/localstore/sequences.go",
+			"if own > 0 && own == table.ownAtStart {", "if false {",
+			"TestOutdatedSnapshotSupersedesItsRunningOriginal",
+		},
+		{
+			"identity: uncommitted disks do not raise the node's sequence", "internal/datapath/localstore/sequences.go",
+			"if local.checkIdentity() != nil {\n\t\treturn\n", "if false {\n\t\treturn\n",
+			"TestUncommittedReplacementDisturbsNoRunningNode",
+		},
+		{
 			"identity: a commit raises the version of the node's groups", identityPath,
 			"if proposal.IsReplacement {", "if false {",
 			"TestWriteFromBeforeACommitGetsNoAcknowledgement",
