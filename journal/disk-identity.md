@@ -46,6 +46,7 @@ A write that the former disks helped to acknowledge was planned under the old ve
 - **Refusing an uncommitted node's writes and inspections.** Its own repair uses both, so it would not be refilled without a controller. It now stores, and answers `StatusUncommitted`, which only callers that locate records accept.
 - **Starting the refill at once.** The commit came in the middle of the first page, and its new version discarded the most urgent tasks: 32 of 200 were done when the first ordinary fragment was written. The backfill now waits up to 3 s for the commit.
 - **Counting a pending commit among the unready groups.** A script that waits for `unready_groups` to reach 0 then hung without controllers. It is now a finding of its own.
+- **Letting an uncommitted node stage uploads.** With a region down, the gateway then issued an ID that it could neither make durable nor delete, and answered `504`. The node now refuses chunks and the ping before the ID.
 - **Leaving the disk sequences alone.** Without dial-backs both processes reach their peers, and each took the other's number for proof of its own age. Only the disks in the map now raise it. A snapshot that is proved old draws a new identity, which also covers most clones.
 
 ## Results

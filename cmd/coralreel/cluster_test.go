@@ -49,7 +49,7 @@ func TestClusterCommandPlansThenApplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	run(exitSuccess, "new topology.toml' --admin-endpoint", withTarget("add", path, "--json")...)
-	run(exitSuccess, "new -> active", withTarget("add", path, "--yes")...)
+	run(exitSuccess, "new -> joining", withTarget("add", path, "--yes")...)
 	run(exitFailure, "already in the cluster map", withTarget("rebuild-region", "east", path, "--yes")...)
 	run(exitSuccess, `"is_applied": true`, withTarget("pause-demotion", "--yes", "--json")...)
 	run(exitSuccess, "Nothing to change", withTarget("pause-demotion")...)

@@ -114,7 +114,17 @@ func checkControllerMetrics(t *testing.T, cluster *admintest.Cluster) {
 			return nil
 		})
 	}
-	waitForSamples(cluster.Controllers[:2], map[string]int{"coralreel_controller_leader 1": 1, "coralreel_controller_quorum 1": 2, "coralreel_controller_map_epoch 1": 2})
+	waitForSamples(cluster.Controllers[:2], map[string]int{"coralreel_controller_leader 1": 1, "coralreel_controller_quorum 1": 2})
+	admintest.WaitUntil(t, func() error { // The epoch rises as the controllers commit the nodes' identities.
+		_, nodeMetrics := cluster.CallAdmin(t, http.MethodGet, "/metrics", "", nil)
+		nodeEpoch := regexp.MustCompile(`\ncoralreel_map_epoch (\d+)\n`).FindStringSubmatch(nodeMetrics)[1]
+		for _, controller := range cluster.Controllers[:2] {
+			if !strings.Contains(fetchText(t, controller.MetricsURL), "\ncoralreel_controller_map_epoch "+nodeEpoch+"\n") {
+				return fmt.Errorf("controller=%s does not report epoch=%s", controller.Name, nodeEpoch)
+			}
+		}
+		return nil
+	})
 	if err := cluster.Kill(t.Context(), cluster.Controllers[1].Name); err != nil {
 		t.Fatal(err)
 	}

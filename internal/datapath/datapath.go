@@ -274,7 +274,7 @@ func (node *Node) handlePing(loop *eventloop.Loop, served *peer.Served[wire.Ping
 		node.repairer.RequestSync()
 	}
 	if served.Request.ChecksDisks {
-		response.DiskStatus = wire.GetStatus(node.Local.CheckWritable())
+		response.DiskStatus = wire.GetStatus(cmp.Or(node.Local.CheckWritable(), node.Network.GetView().CheckIdentity()))
 	}
 	served.SendResponse(loop, response, nil)
 }

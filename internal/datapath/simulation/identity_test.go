@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -87,10 +89,9 @@ func simulateIdentityScenario(t *testing.T, scenario func(cluster *cluster, requ
 		cluster.requireSuccess(err)
 		fragment := wire.Fragment{ID: cold.id, Payload: payload, Checksum: erasure.ComputeChecksum(payload)}
 		scenario(cluster, func(gateway *node, expected bool) {
-			cluster.t.Helper()
 			const answerCount = 6
 			if counted := cluster.listCountedAnswers(gateway, fragment, deleted); expected && len(counted) != answerCount || !expected && len(counted) > 0 {
-				cluster.t.Errorf("gateway=%s: counted=%q, expected all=%t", gateway.name, counted, expected)
+				cluster.fail(nil, "gateway=%s: counted=%q, expected all=%t", gateway.name, counted, expected)
 			}
 		})
 		cluster.setControllerDown(false)
@@ -109,13 +110,13 @@ func TestFormerProcessCountsTowardNoQuorum(t *testing.T) {
 				view := cluster.getProcess(gateway).dataPath.Network.GetView()
 				_, err := peer.Call(cluster.ctx, view, target.index, wire.Summarize, &wire.SummarizeRequest{Groups: []uint32{0}}, peer.Options{Timeout: time.Second})
 				if readErr := former.dataPath.CheckMembership(); err == nil || !errors.Is(readErr, peer.ErrSuperseded) {
-					t.Errorf("the former process answers a peer with err=%v, and a client with err=%v", err, readErr)
+					cluster.fail(nil, "the former process answers a peer with err=%v, and a client with err=%v", err, readErr)
 				}
 				cluster.crashNodes(cluster.listRegionNodes(2)...)
 				time.Sleep(5 * time.Second)
 				for index, write := range listQuorumWrites(cluster, gateway, subject) {
 					if write() == nil {
-						t.Errorf("the write at index=%d has counted an acknowledgement of the former process", index)
+						cluster.fail(nil, "the write at index=%d has counted an acknowledgement of the former process", index)
 					}
 				}
 				cluster.stopFormerProcess(target)
@@ -147,7 +148,8 @@ func TestUncommittedReplacementDisturbsNoRunningNode(t *testing.T) {
 		for range 6000 {
 			time.Sleep(50 * time.Millisecond)
 			if !processes[0].dataPath.Local.Groups.IsSynced(0) || !processes[1].dataPath.Local.Groups.IsServing(0) {
-				t.Fatalf("after elapsed=%v the former process is unsynced, or the replacement has stopped serving", time.Since(cluster.startedAt))
+				cluster.fail(nil, "after elapsed=%v the former process is unsynced, or the replacement has stopped serving", time.Since(cluster.startedAt))
+				return
 			}
 		}
 		cluster.stopFormerProcess(target)
@@ -171,14 +173,37 @@ func TestReplacementIsRefilledButCountsOnlyAfterItsCommit(t *testing.T) {
 		requireCounted(target, false)
 		time.Sleep(30 * time.Second)
 		if actual := cluster.collectStatus(gateway); actual.DegradedVideos != 0 || actual.IsFaultBudgetWhole {
-			t.Errorf("before the commit: degradedVideos=%d isFaultBudgetWhole=%t", actual.DegradedVideos, actual.IsFaultBudgetWhole)
+			cluster.fail(nil, "before the commit: degradedVideos=%d isFaultBudgetWhole=%t", actual.DegradedVideos, actual.IsFaultBudgetWhole)
 		}
 		cluster.setControllerDown(false)
 		time.Sleep(10 * time.Second)
 		requireCounted(gateway, true)
 		if !cluster.collectStatus(gateway).IsFaultBudgetWhole {
-			t.Error("the fault budget is not whole after the commit")
+			cluster.fail(nil, "the fault budget is not whole after the commit")
 		}
+	})
+}
+
+// With a region down, the upload needs the replacement. A refusal after the ID could not be confirmed, and would be a timeout.
+func TestUploadThatNeedsAnUncommittedReplacementIsRefusedBeforeItsID(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.setControllerDown(true)
+		cluster.wipeNodes(cluster.getHolder(0))
+		cluster.startNodes(cluster.getHolder(0))
+		time.Sleep(10 * time.Second)
+		cluster.crashNodes(cluster.listRegionNodes(2)...)
+		time.Sleep(5 * time.Second)
+		for _, sizeBytes := range []int{smallVideoBytes, 2 * videoid.ChunkBytes} {
+			startedAt := time.Now()
+			_, err := cluster.uploadVideo(cluster.getSpareNode(1), 1, sizeBytes)
+			if !strings.Contains(fmt.Sprint(err), wire.ErrUncommitted.Error()) || errors.Is(err, upload.ErrOutcomeUnknown) || time.Since(startedAt) > 5*time.Second {
+				cluster.fail(nil, "sizeBytes=%d: err=%v after duration=%v, expected a refusal that names the commit", sizeBytes, err, time.Since(startedAt))
+			}
+		}
+		cluster.setControllerDown(false)
+		time.Sleep(5 * time.Second)
+		_, err := cluster.uploadVideo(cluster.getSpareNode(1), 2, smallVideoBytes)
+		cluster.requireSuccess(err)
 	})
 }
 
@@ -202,7 +227,7 @@ func TestReplacementCatchesUpAgainAfterItsCommit(t *testing.T) {
 		cluster.setControllerDown(false)
 		time.Sleep(10 * time.Second)
 		if err := replacement.dataPath.Network.GetView().CheckIdentity(); err != nil || replacement.dataPath.Local.Groups.IsSynced(0) {
-			t.Errorf("the replacement has err=%v, or counts as synced with records=%v", err, cluster.getRecords(target, subject))
+			cluster.fail(nil, "the replacement has err=%v, or counts as synced with records=%v", err, cluster.getRecords(target, subject))
 		}
 		cluster.stopFormerProcess(target)
 		cluster.finishScenario()
@@ -222,7 +247,7 @@ func TestWriteFromBeforeACommitGetsNoAcknowledgement(t *testing.T) {
 		request := &wire.IDList{IDs: []videoid.ID{subject.id}}
 		response, err := peer.Call(cluster.ctx, view, cluster.getHolder(3).index, wire.PutTombstones, request, peer.Options{Timeout: time.Second})
 		if err != nil || response.Statuses[0] != wire.StatusStale {
-			t.Errorf("err=%v response=%+v, expected status=%v", err, response, wire.StatusStale)
+			cluster.fail(nil, "err=%v response=%+v, expected status=%v", err, response, wire.StatusStale)
 		}
 	})
 }
@@ -278,7 +303,8 @@ func TestFinalizationGivesEveryNodeAnIdentity(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			for _, member := range cluster.listRunningNodes() {
 				if slices.Contains(cluster.getHolders(0, 1, 2), member) && !cluster.getProcess(member).dataPath.Local.Groups.IsSynced(0) {
-					t.Fatalf("node=%s counts as lost during the finalization", member.name)
+					cluster.fail(nil, "node=%s counts as lost during the finalization", member.name)
+					return
 				}
 			}
 		}
@@ -288,13 +314,13 @@ func TestFinalizationGivesEveryNodeAnIdentity(t *testing.T) {
 		view := cluster.getProcess(holders[2]).dataPath.Network.GetView()
 		response, err := peer.Call(cluster.ctx, view, holders[0].index, wire.ReadTombstones, &wire.IDList{IDs: []videoid.ID{subject.id}}, peer.Options{Timeout: time.Second})
 		if view.AllowsFormat(clustermap.FormatVersion4) || err != nil || response.Answers[0].Status != wire.StatusStale {
-			t.Errorf("a call under formatVersion=%d has err=%v response=%+v, expected status=%v", view.FormatVersion, err, response, wire.StatusStale)
+			cluster.fail(nil, "a call under formatVersion=%d has err=%v response=%+v, expected status=%v", view.FormatVersion, err, response, wire.StatusStale)
 		}
 		cluster.finishScenario()
 		for _, member := range cluster.listNodes() {
 			entry, identity := cluster.getMap().Nodes[member.index], cluster.getProcess(member).dataPath.Network.GetIdentity()
 			if entry.DiskID != identity.ID || !entry.HasIdentity() {
-				t.Errorf("node=%s has identity=%+v, and the map has diskID=%d diskEpoch=%d", member.name, identity, entry.DiskID, entry.DiskEpoch)
+				cluster.fail(nil, "node=%s has identity=%+v, and the map has diskID=%d diskEpoch=%d", member.name, identity, entry.DiskID, entry.DiskEpoch)
 			}
 		}
 	})

@@ -59,7 +59,7 @@ func TestListingSucceedsWithinFaultBudgetBeforeNodesOfNewGroupsStart(t *testing.
 		cluster.crashNodes(cluster.selectNodes(func(member *node) bool { return member.region != 0 && member != gateway })...)
 		time.Sleep(5 * time.Second)
 		if ids, err := cluster.listVideos(gateway, 100); err != nil || !slices.Contains(ids, subject.id) {
-			t.Errorf("idCount=%d err=%v, expected the uploaded video", len(ids), err)
+			cluster.fail(nil, "idCount=%d err=%v, expected the uploaded video", len(ids), err)
 		}
 	})
 }
@@ -76,12 +76,13 @@ func TestNewGroupsServeOnceTheirNodesJoinWhileOneNeverStarts(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		current := cluster.getMap()
 		if len(current.Groups) == groupCount || len(current.GetNodeGroups(added[2].index)) > 0 {
-			t.Fatalf("groupCount=%d was %d, and the unstarted node has groups=%v", len(current.Groups), groupCount, current.GetNodeGroups(added[2].index))
+			cluster.fail(nil, "groupCount=%d was %d, and the unstarted node has groups=%v", len(current.Groups), groupCount, current.GetNodeGroups(added[2].index))
+			return
 		}
 		for _, member := range added[:2] {
 			for _, group := range current.GetNodeGroups(member.index) {
 				if !cluster.getProcess(member).dataPath.Local.Groups.IsReady(group) {
-					t.Errorf("node=%s does not serve group=%d", member.name, group)
+					cluster.fail(nil, "node=%s does not serve group=%d", member.name, group)
 				}
 			}
 		}
@@ -105,7 +106,7 @@ func TestUnstartedReplacementOfFailedNodeUsesNoFaultBudget(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		for _, member := range cluster.selectNodes(func(member *node) bool { return member.process == nil }) {
 			if groups := cluster.getMap().GetNodeGroups(member.index); len(groups) > 0 {
-				t.Errorf("node=%s has groups=%v before its start", member.name, groups)
+				cluster.fail(nil, "node=%s has groups=%v before its start", member.name, groups)
 			}
 		}
 		gateway := cluster.listRegionNodes(1)[0]
@@ -114,7 +115,7 @@ func TestUnstartedReplacementOfFailedNodeUsesNoFaultBudget(t *testing.T) {
 		cluster.requireSuccess(cluster.demoteVideo(gateway, subject))
 		cluster.finishScenario()
 		if groups := cluster.getMap().GetNodeGroups(failed.index); len(groups) > 0 {
-			t.Errorf("the removed node still has groups=%v", groups)
+			cluster.fail(nil, "the removed node still has groups=%v", groups)
 		}
 	})
 }

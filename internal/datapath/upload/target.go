@@ -54,6 +54,12 @@ func (target *target) handleWriteReplica(
 	if len(request.Forward) > 0 {
 		return target.forwardStep(view, origin, request), nil
 	}
+	// The gateway would otherwise count on this target when it issues the ID, and could then neither finish nor abort the upload.
+	if err := view.CheckIdentity(); err != nil && request.Step == wire.WriteStepAppend {
+		response := &wire.WriteResponse{}
+		response.AddStatus(view.Self, wire.GetStatus(err))
+		return response, nil
+	}
 	request.Retain()
 	err := target.local.RunUnlessStalled(func() error {
 		defer request.Release()

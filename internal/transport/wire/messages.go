@@ -41,7 +41,7 @@ type PingRequest struct {
 // PingResponse answers Ping.
 type PingResponse struct {
 	Reserved   uint8
-	DiskStatus Status // StatusDiskFailed or StatusDiskStalled if the peer has no writable volume.
+	DiskStatus Status // StatusDiskFailed or StatusDiskStalled if the peer has no writable volume, or StatusUncommitted.
 }
 
 // FindUploadRequest names an upload by the key that its client chose.
