@@ -20,7 +20,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/serviceworker"
 	"github.com/chromedp/chromedp"
 
 	"github.com/coralreel/coralreel/client"
@@ -148,6 +151,11 @@ func (site *playerSite) checkViewsContinue(fault string) {
 	site.EvaluateText("players.releaseRequests()")
 	site.EvaluateText("players.playUntil(4)") // The prefetched bytes last 2 s.
 	site.SaveViewport("players-" + fault)
+	// A browser stops an idle service worker after 30 s, as in a paused view.
+	for _, command := range []cdp.Command[cdp.Empty, cdp.Empty]{serviceworker.Enable, serviceworker.StopAllWorkers} {
+		_, err := chromedp.Call(site.GetContext(), command, cdp.Empty{})
+		testcluster.Require(site, err)
+	}
 	site.EvaluateText(fmt.Sprintf("players.playFrom(%d)", clipSeconds-2))
 	site.EvaluateText("players.waitForEnd()")
 	if digests := strings.Split(site.EvaluateText("players.hashVideos()"), ","); !slices.Equal(digests, site.digests) {
@@ -165,7 +173,12 @@ func (site *playerSite) checkExampleFeed() {
 	const deletedIndex = 12
 	admintest.WaitUntil(site, func() error { return site.cluster.Client.Delete(site.Context(), site.ids[deletedIndex]) })
 	site.RunActions(chromedp.Navigate(site.url))
-	site.waitForCondition(`document.querySelectorAll("video").length > 0`)
+	// A forced reload bypasses the service worker.
+	_, err := chromedp.RunResponse(site.GetContext(), chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
+		_, err := cdp.Call(ctx, target, page.Reload, page.ReloadParams{IgnoreCache: new(true)})
+		return err
+	}))
+	testcluster.Require(site, err)
 	var feed string
 	admintest.WaitUntil(site, func() error {
 		body, err := fetchBody(site.url + "feed")

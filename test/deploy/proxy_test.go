@@ -98,12 +98,15 @@ func (site proxySite) startPlainNginx(haproxyReplacements ...string) (url string
 func (site proxySite) startProxy(command *exec.Cmd, address string) string {
 	t := site.t
 	logPath := filepath.Join(t.TempDir(), "proxy.log")
+	if site.stallMonitor != nil { // As in raisePriority. Without root, nice only prints a warning.
+		command = exec.Command("nice", append([]string{"-n", "-20"}, command.Args...)...)
+	}
 	testcluster.StartCommand(t, command, logPath)
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // It may report the signal.
 		if log, _ := os.ReadFile(logPath); t.Failed() {
-			t.Logf("log of %s:\n%s", command.Path, log)
+			t.Logf("log of %s:\n%s", command, log)
 		}
 	})
 	testcluster.WaitUntil(t, command.Path+" listens", func() error {

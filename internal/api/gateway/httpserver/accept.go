@@ -106,5 +106,5 @@ func (server *Server) startConnection(accepted net.Conn) {
 		server.refusedCount++
 	}
 	server.openConnections.Add(1)
-	go started.start()
+	server.starters.Go(started.start)
 }

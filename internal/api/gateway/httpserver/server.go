@@ -30,6 +30,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -103,6 +104,7 @@ type Server struct {
 	stalled         httputil.StalledList
 	buffers         buffer.Pool
 	batchBudget     *semaphore.Weighted // of batchBudgetBytes
+	starters        workers.Pool        // A handshake would grow the stack of a new goroutine several times.
 	startScans      sync.Once
 	slowReadSeenAt  atomic.Pointer[time.Time]
 
@@ -176,6 +178,7 @@ func (server *Server) GetStalledCount() int {
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.closeListeners()
 	defer server.abort()
+	defer server.starters.Close()
 	if server.loops != nil && server.options.Loops == nil {
 		defer server.loops.Close()
 	}
