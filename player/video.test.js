@@ -100,6 +100,33 @@ for (const isComplete of [true, false]) {
   });
 }
 
+test("a slow range overlaps with the next one, which a seek aborts", async (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const node = await startNode(t, () => {
+    nowMs += 1000;
+    return { isSilent: node.ranges.length === 2 };
+  });
+  const video = openVideo([node]);
+  await requestRange(video, "bytes=0-");
+  await waitUntil(() => node.ranges.length === 2);
+  await checkPlayback(video, 5);
+  assert.deepEqual(node.ranges, [
+    "bytes=0-1048575",
+    "bytes=1048576-2097151",
+    "bytes=5-1048575",
+    "bytes=1048576-2097151",
+    "bytes=2097152-3145727",
+  ]);
+  await waitUntil(() => node.openResponseCount === 0);
+});
+
+test("a closed video prefetches nothing", async (t) => {
+  const video = openVideo([await startNode(t)]);
+  video.close();
+  assert.equal(await video.prefetch(), false);
+});
+
 test("playback requests the bytes that a failed prefetch lacks", async (t) => {
   const faults = [{ closeAfterBytes: 1000 }];
   const video = openVideo([await startNode(t, () => faults.shift() ?? {})], { timeoutMs: 0 });
@@ -198,6 +225,8 @@ test("invalid URLs are refused", () => {
 });
 
 test("every byte is right under random faults", async (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => (nowMs += 100)); // Some ranges are slow enough to read ahead.
   for (let seed = 1; seed <= 20; seed++) {
     const drawInteger = createRandom(seed);
     const drawFault = () =>
@@ -205,7 +234,10 @@ test("every byte is right under random faults", async (t) => {
         drawInteger(5)
       ];
     const nodes = [await startNode(t, drawFault), await startNode(t, drawFault), await startNode(t)];
-    const video = openVideo(nodes, { hedgeDelayMs: 1 + drawInteger(20) });
+    const video = openVideo(nodes, {
+      health: Object.assign(new OriginHealth(0), { getHedgeDelayMs: () => 1 + drawInteger(20) }),
+      timeoutMs: Infinity,
+    });
     video.prefetch();
     await checkPlayback(video, drawInteger(2) * drawInteger(content.length));
   }

@@ -1,3 +1,4 @@
+import { Download } from "./download.js";
 import { ReadError } from "./request.js";
 
 /** @import { MediaReply } from "./protocol.js" */
@@ -9,77 +10,25 @@ import { ReadError } from "./request.js";
  */
 export const RANGE_BYTES = 1 << 20;
 
-/** Prefetch downloads the start of a video into memory. It can be read while it downloads. */
-class Prefetch {
-  /** @type {Uint8Array[]} */
-  #chunks = [];
-  #progress = new EventTarget();
-  #isRunning = true;
-  /** The bytes before this offset have arrived, or are being downloaded. */
-  endOffset;
+/**
+ * A slow link would be idle for a round trip between two ranges. So once a range has taken SLOW_RANGE_MS, the next one is
+ * requested when OVERLAP_BYTES remain. A faster link needs no second connection, and no bytes that the element may not request.
+ */
+const SLOW_RANGE_MS = 400;
+const OVERLAP_BYTES = 256 << 10;
 
-  /**
-   * @param {VideoSource} source
-   * @param {number} endOffset
-   * @param {AbortSignal} signal
-   */
-  constructor(source, endOffset, signal) {
-    this.endOffset = endOffset;
-    /** It never rejects. After a failure, playback requests the missing bytes itself. */
-    this.completion = this.#download(source, signal);
-  }
-
-  /**
-   * @param {VideoSource} source
-   * @param {AbortSignal} signal
-   */
-  async #download(source, signal) {
-    let receivedBytes = 0;
-    try {
-      for await (const chunk of source.readRange(0, this.endOffset, signal)) {
-        this.#chunks.push(chunk);
-        receivedBytes += chunk.length;
-        this.#progress.dispatchEvent(new Event("progress"));
-      }
-      return true;
-    } catch {
-      return false;
-    } finally {
-      this.#isRunning = false;
-      this.endOffset = receivedBytes;
-      this.#progress.dispatchEvent(new Event("progress"));
-    }
-  }
-
-  /**
-   * Yields the bytes from startOffset up to endOffset, or fewer if the download ends before that.
-   * @param {number} startOffset
-   * @param {number} endOffset
-   */
-  async *readRange(startOffset, endOffset) {
-    for (let index = 0, offset = 0; offset < endOffset; index++) {
-      while (index === this.#chunks.length) {
-        if (!this.#isRunning) {
-          return;
-        }
-        await new Promise((resolve) => this.#progress.addEventListener("progress", resolve, { once: true }));
-      }
-      const chunk = this.#chunks[index];
-      if (offset + chunk.length > startOffset) {
-        yield chunk.subarray(Math.max(0, startOffset - offset), endOffset - offset);
-      }
-      offset += chunk.length;
-    }
-  }
-}
+/** @param {number} offset */
+const getRangeEndOffset = (offset) => offset - (offset % RANGE_BYTES) + RANGE_BYTES;
 
 /** Video answers the requests of a media element from the prefetched bytes and the play URLs of one video. */
 export class Video {
   #source;
   #prefetchBytes;
   #abortController = new AbortController();
-  /** @type {Prefetch | undefined} */
+  /** @type {Download | undefined} */
   #prefetch;
+  /** @type {Download | undefined} */
+  #readAhead;
   #isStarted = false;
   /** @type {ReadError | undefined} The cause of the media element's error, if a read has failed. */
   error;
@@ -99,7 +48,7 @@ export class Video {
    */
   async prefetch() {
     if (!this.#isStarted && this.#prefetchBytes > 0) {
-      this.#prefetch ??= new Prefetch(this.#source, this.#prefetchBytes, this.#abortController.signal);
+      this.#prefetch ??= new Download(this.#source, 0, this.#prefetchBytes);
     }
     return this.#prefetch?.completion ?? false;
   }
@@ -107,7 +56,10 @@ export class Video {
   /** Aborts all requests, and frees the prefetched bytes. */
   close() {
     this.#abortController.abort();
-    this.#prefetch = undefined;
+    this.#prefetch?.abort();
+    this.#readAhead?.abort();
+    this.#prefetch = this.#readAhead = undefined;
+    this.#prefetchBytes = 0;
   }
 
   /**
@@ -123,16 +75,22 @@ export class Video {
       return;
     }
     const startOffset = Number(bounds[1]);
-    const prefetchEndOffset = this.#prefetch?.endOffset ?? 0;
-    const blockEndOffset = startOffset < prefetchEndOffset ? prefetchEndOffset : startOffset - (startOffset % RANGE_BYTES) + RANGE_BYTES;
-    const endOffset = Math.min(blockEndOffset, bounds[2] === "" ? Infinity : Number(bounds[2]) + 1);
-    let hasHeader = false;
+    const readAhead = this.#takeReadAhead(startOffset);
+    const download = this.#prefetch?.includesOffset(startOffset) ? this.#prefetch : readAhead;
+    const endOffset = Math.min(download?.endOffset ?? getRangeEndOffset(startOffset), bounds[2] === "" ? Infinity : Number(bounds[2]) + 1);
+    const signal = AbortSignal.any([requestSignal, this.#abortController.signal]);
+    signal.addEventListener("abort", () => readAhead?.abort());
+    const startTime = performance.now();
+    let offset = startOffset;
     this.#isStarted = true;
     try {
-      for await (const bytes of this.#readRange(startOffset, endOffset, AbortSignal.any([requestSignal, this.#abortController.signal]))) {
-        if (!hasHeader) {
-          hasHeader = true;
+      for await (const bytes of this.#readRange(download, startOffset, endOffset, signal)) {
+        if (offset === startOffset) {
           yield this.#buildHeader(startOffset, endOffset);
+        }
+        offset += bytes.length;
+        if (bounds[2] === "" && endOffset - offset <= OVERLAP_BYTES && performance.now() - startTime >= SLOW_RANGE_MS && !signal.aborted) {
+          this.#startReadAhead(endOffset);
         }
         yield { type: "chunk", bytes };
       }
@@ -142,7 +100,7 @@ export class Video {
       if (error instanceof ReadError) {
         this.error = error;
       }
-      if (error instanceof ReadError && !hasHeader) {
+      if (error instanceof ReadError && offset === startOffset) {
         // A media element repeats a request after a network error, but fails at once after an error status.
         yield { type: "header", status: error.status >= 400 ? error.status : 502, headers: {} };
         yield { type: "end" };
@@ -152,15 +110,37 @@ export class Video {
     }
   }
 
+  /** @param {number} offset */
+  #startReadAhead(offset) {
+    if (offset < (this.#source.metadata?.sizeBytes ?? 0)) {
+      this.#readAhead ??= new Download(this.#source, offset, getRangeEndOffset(offset));
+    }
+  }
+
   /**
+   * Returns the download that has read ahead if it includes offset, and otherwise aborts it.
+   * @param {number} offset
+   */
+  #takeReadAhead(offset) {
+    const download = this.#readAhead;
+    this.#readAhead = undefined;
+    if (download?.includesOffset(offset)) {
+      return download;
+    }
+    download?.abort();
+    return undefined;
+  }
+
+  /**
+   * @param {Download | undefined} download It includes startOffset.
    * @param {number} startOffset
    * @param {number} endOffset
    * @param {AbortSignal} signal
    */
-  async *#readRange(startOffset, endOffset, signal) {
+  async *#readRange(download, startOffset, endOffset, signal) {
     let offset = startOffset;
-    if (this.#prefetch !== undefined && offset < this.#prefetch.endOffset) {
-      for await (const chunk of this.#prefetch.readRange(startOffset, endOffset)) {
+    if (download !== undefined) {
+      for await (const chunk of download.readRange(startOffset, endOffset)) {
         offset += chunk.length;
         yield chunk;
       }

@@ -1,7 +1,7 @@
 // Runs in a page of the example's origin, for player_test.go. It observes the module only through fetch and the video elements.
 (async () => {
   const { createPlayer } = await import("/src/player.js");
-  const player = await createPlayer({ workerURL: "/src/worker.js", workerScope: "/" });
+  const player = await createPlayer({ workerURL: "/src/worker.js", workerScope: "/", timeoutMs: 600_000 });
   const playURLs = [];
   for (let page; playURLs.length < (page?.video_count ?? 1); playURLs.push(...page.videos)) {
     page = await (await fetch(`/feed?start=${playURLs.length}`)).json();
