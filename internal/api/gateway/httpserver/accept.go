@@ -106,5 +106,9 @@ func (server *Server) startConnection(accepted net.Conn) {
 		server.refusedCount++
 	}
 	server.openConnections.Add(1)
-	server.starters.Go(started.start)
+	if server.options.TLSConfig == nil {
+		go started.start()
+	} else {
+		server.handshakes.Go(started.start)
+	}
 }

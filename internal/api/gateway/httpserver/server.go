@@ -104,7 +104,7 @@ type Server struct {
 	stalled         httputil.StalledList
 	buffers         buffer.Pool
 	batchBudget     *semaphore.Weighted // of batchBudgetBytes
-	starters        workers.Pool        // A handshake would grow the stack of a new goroutine several times.
+	handshakes      workers.Pool        // A handshake would grow the stack of a new goroutine several times.
 	startScans      sync.Once
 	slowReadSeenAt  atomic.Pointer[time.Time]
 
@@ -178,7 +178,7 @@ func (server *Server) GetStalledCount() int {
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.closeListeners()
 	defer server.abort()
-	defer server.starters.Close()
+	defer server.handshakes.Close()
 	if server.loops != nil && server.options.Loops == nil {
 		defer server.loops.Close()
 	}
