@@ -1108,7 +1108,7 @@ components:
           items:
             allOf:
               - $ref: "#/components/schemas/NewNode"
-              - {type: object, properties: {state: *state, cell: *count, slot_count: *count, incoming_move_count: *count, outgoing_move_count: *count}}
+              - {type: object, properties: {state: *state, disk_id: {type: string}, cell: *count, slot_count: *count, incoming_move_count: *count, outgoing_move_count: *count}}
     ChangePlan:
       type: object
       required: [epoch, next_epoch, is_applied]

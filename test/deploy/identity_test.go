@@ -45,6 +45,17 @@ func setAddresses(t *testing.T, cluster *testcluster.Cluster, node *testcluster.
 	cluster.WaitUntilHealthy()
 }
 
+// waitForIdentities returns once the map names the disks of every node.
+func waitForIdentities(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	testcluster.WaitUntil(t, "every node has an identity", func() error {
+		if output := cluster.Run("cluster", "show", "--json"); strings.Count(output, `"disk_id"`) != len(cluster.Nodes) {
+			return fmt.Errorf("map=%s", output)
+		}
+		return nil
+	})
+}
+
 type budgetStatus struct {
 	IsFaultBudgetWhole bool `json:"fault_budget_whole"`
 	DegradedVideos     int  `json:"degraded_videos"`

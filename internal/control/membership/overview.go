@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"fmt"
+
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
@@ -42,7 +44,9 @@ func describeSettings(current *clustermap.Map) (overviews []SettingOverview) {
 // NodeOverview describes one node of an Overview.
 type NodeOverview struct {
 	protocol.NewNode
-	State             string `json:"state"`
+	State string `json:"state"`
+	// DiskID is the identity of the disks that the map names, in hexadecimal, or empty.
+	DiskID            string `json:"disk_id,omitempty"`
 	Cell              int    `json:"cell"`
 	SlotCount         int    `json:"slot_count"`
 	IncomingMoveCount int    `json:"incoming_move_count"`
@@ -64,6 +68,9 @@ func DescribeMap(current *clustermap.Map) Overview {
 			},
 			State: node.DescribeState(), Cell: node.Cell,
 		})
+		if node.HasIdentity() {
+			overview.Nodes[len(overview.Nodes)-1].DiskID = fmt.Sprintf("%016x", node.DiskID)
+		}
 	}
 	for _, group := range current.Groups {
 		for _, slot := range group.Slots {

@@ -41,11 +41,13 @@ func (cluster *cluster) addUploadGroup() (group uint32, holders []*node) {
 	return group, holders
 }
 
-// The replaced nodes start exactly as they did at first: empty, and with a map that calls them unregistered.
+// The replaced nodes start exactly as they did at first: empty, and with a map that calls them joining. Once the map names
+// their first disks, TestReplacementIsRefilledButCountsOnlyAfterItsCommit applies instead.
 func TestReplacedNodesOfNewGroupDoNotPassForNew(t *testing.T) {
 	for name, isControllerDown := range map[string]bool{"with controllers": false, "without controllers": true} {
 		t.Run(name, func(t *testing.T) {
-			simulateScenario(t, func(cluster *cluster) {
+			t.Parallel()
+			runSimulation(t, getUnfinalizedSettings(), func(cluster *cluster) {
 				_, holders := cluster.addUploadGroup()
 				cluster.startNodes(holders...)
 				time.Sleep(10 * time.Second)
