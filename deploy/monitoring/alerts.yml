@@ -135,8 +135,10 @@ groups:
           summary: Node {{ $labels.instance }} has found corrupt records in the last hour.
           first_step: "Repair restores them. Replace the disk if it recurs."
       - alert: CoralreelCertificateExpiring
-        # ACME clients renew 30 days before the expiry.
-        expr: min by (use) (coralreel_certificate_expiry_timestamp_seconds) - time() < 28 * 86400
+        # ACME clients renew 30 days before the expiry, or 15 days if a certificate lasts 45.
+        expr: >
+          min by (use) (coralreel_certificate_expiry_timestamp_seconds{use!="public"}) - time() < 28 * 86400
+          or min by (use) (coralreel_certificate_expiry_timestamp_seconds{use="public"}) - time() < 10 * 86400
         labels: { severity: warning }
         annotations:
           summary: A {{ $labels.use }} certificate expires in {{ $value | humanizeDuration }}; 'coralreel status' names its processes.

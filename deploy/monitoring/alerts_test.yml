@@ -106,6 +106,7 @@ tests:
       - { series: 'coralreel_cluster_finding{instance="a", kind="invalid_certificates"}', values: 1x400 }
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="process"}', values: 2000000x400 }
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="ca"}', values: 3000000x400 }
+      - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="public"}', values: 1000000x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
       - { series: 'coralreel_disk_available_bytes{instance="a", class="fast"}', values: 5x400 }
       - { series: 'coralreel_disk_limit_bytes{instance="a", class="fast"}', values: 100x400 }

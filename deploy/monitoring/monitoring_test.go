@@ -138,9 +138,9 @@ func checkSelectors(t *testing.T, exposition string) {
 			t.Errorf("%s names no metric", path)
 		}
 		for _, selector := range selectors {
-			// Prometheus adds the first three, and a test may invent bucket bounds.
+			// Prometheus adds the first three, and a test may invent bucket bounds. A local cluster has no public certificate: see TestPublicURLsRunbook.
 			labels := slices.DeleteFunc(labelPattern.FindAllStringSubmatch(selector[2], -1), func(label []string) bool {
-				return slices.Contains([]string{"job", "instance", "region", "le"}, label[1])
+				return slices.Contains([]string{"job", "instance", "region", "le"}, label[1]) || label[1] == "use" && label[2] == "public"
 			})
 			patterns := []string{`(?m)^(# TYPE )?` + selector[1] + `[ {]`}
 			for _, label := range labels {

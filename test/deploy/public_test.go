@@ -48,6 +48,11 @@ func TestPublicURLsRunbook(t *testing.T) {
 	fetchCertificate(publicURL, cluster.PrivateCA.NewTLSConfig())
 	testcluster.Require(t, cluster.CheckVideo(publicURL, video))
 
+	metrics := cluster.Send(testcluster.Request{Method: http.MethodGet, URL: node.AdminURL + "/metrics"}, http.StatusOK).Content
+	if series := `coralreel_certificate_expiry_timestamp_seconds{use="public"}`; !strings.Contains(string(metrics), series) {
+		t.Errorf("the alert's series=%s is absent", series)
+	}
+
 	t.Log("A client that dials the node's address keeps the cluster's CA, also in its form for browsers")
 	browserRoots := x509.NewCertPool()
 	browserRoots.AppendCertsFromPEM([]byte(cluster.Run("secrets", "browser-ca")))

@@ -11,6 +11,8 @@ import (
 
 const (
 	expiryWarningPeriod = 30 * 24 * time.Hour
+	// publicWarningPeriod is shorter, because an ACME client renews a certificate of 45 days only 15 days before its expiry.
+	publicWarningPeriod = 10 * 24 * time.Hour
 	renewalStep         = "Run 'coralreel secrets renew', or renew a supplied certificate, then distribute the files and reload each process."
 )
 
@@ -123,7 +125,7 @@ func detectInvalidCertificates(cluster *Cluster) Finding {
 func detectExpiringCertificates(cluster *Cluster) Finding {
 	expiring := cluster.selectCertificates(func(certificate ownedCertificate) bool {
 		remaining := certificate.ExpiresAt.Sub(cluster.CollectedAt)
-		return remaining >= 0 && remaining < expiryWarningPeriod
+		return remaining >= 0 && remaining < expiryWarningPeriod && (certificate.Use != secrets.UsePublic || remaining < publicWarningPeriod)
 	})
 	if len(expiring) == 0 {
 		return Finding{}

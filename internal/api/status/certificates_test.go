@@ -18,6 +18,8 @@ func TestDiagnoseCertificates(t *testing.T) {
 		expectedKind, expectedSafe string
 	}{
 		{"east-1", secrets.UseProcess, 31 * day, "", "", "any one machine"},
+		{"east-1", secrets.UsePublic, 11 * day, "", "", "any one machine"},
+		{"east-1", secrets.UsePublic, 9 * day, "", "expiring_certificates", "any one machine"},
 		{"east-1", secrets.UseCA, 29 * day, "", "expiring_certificates", "any one machine"},
 		{"east-1", secrets.UseProcess, 100 * day, "no such file", "invalid_certificates", "any one machine except east-1"},
 		{"east-1", secrets.UseAdmin, -day, "expired", "invalid_certificates", "any one machine except east-1"},
