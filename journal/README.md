@@ -60,6 +60,9 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Slow clients](slow-clients.md)
 - [One fetch, on the request's goroutine](fetch.md)
 - [Telling an absent video from a slow one](absent-videos.md)
+- [A browser player that fails over](player.md)
+- [The cost of a new TLS connection](tls-handshake.md)
+- [AES-GCM in OpenSSL, as an optional build](openssl-cipher.md)
 - [Proxies, and routing by video](route-by-video.md)
 - [Proxies for a region of 800 nodes](proxies-at-scale.md)
 - [nginx runs in front of HAProxy](nginx-in-front-of-haproxy.md)
@@ -126,6 +129,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Moving a working region](moving-a-region.md)
 - [Deployment, rotation and memory limits](deployment.md)
 - [TLS on the HTTP listeners by default](listener-tls.md)
+- [Certificates for direct delivery](public-certificates.md)
 - [Counting the videos at risk](status.md)
 - [Machines that can stop together](stop-sets.md)
 - [One diagnosis, from current evidence](diagnosis.md)

@@ -427,6 +427,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A full HAProxy ended every transfer on healthy S3 gateways](proxies/haproxy-ended-transfers-at-its-file-limit.md)
 - [HAProxy held reads on a node that hung during a health check](proxies/haproxy-forgot-an-unanswered-check.md)
 - [HAProxy held deletes on a hung node](proxies/haproxy-held-deletes-on-hung-node.md)
+- [HAProxy held a download on a hung node for 10 minutes](proxies/haproxy-held-download-on-hung-node.md)
 - [HAProxy held uploads on a hung node](proxies/haproxy-held-uploads-on-hung-node.md)
 - [HAProxy holds a write on a hung S3 gateway for 10 minutes (open)](proxies/haproxy-held-writes-on-hung-gateway.md)
 - [Behind HAProxy, the S3 gateway reset a steady slow download](proxies/haproxy-hid-progress-of-slow-download.md)

@@ -47,7 +47,7 @@ import (
 const (
 	nonceBytes = 12
 	tagBytes   = C.TAG_BYTES
-	// minLibraryBytes is the shortest text that goes to libcrypto. For a shorter one, the call costs more than it saves.
+	// minLibraryBytes is the shortest text that goes to libcrypto. A connection with only shorter ones needs no context.
 	minLibraryBytes = 4 << 10
 	// maxTextBytes is the longest text of a TLS 1.3 record, with its content type and padding.
 	maxTextBytes = 16<<10 + 256 - tagBytes

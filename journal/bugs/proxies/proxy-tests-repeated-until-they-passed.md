@@ -49,3 +49,12 @@ On a machine that stalls during every attempt, that is still a repetition, and t
 
 That work found [a read that stayed on a hung node](haproxy-forgot-an-unanswered-check.md), and [uploads before the first check](upload-before-first-check.md).
 HAProxy now also adds `Cache-Control: no-store` to an overloaded node's refusal, as the nginx of 0.5.0 did. The nodes send it themselves.
+
+**A third review** found that any gap excused any failure, for five minutes: on busy cores, 5 of 7 deterministic failures were discarded.
+Now an error carries the time span of its request, only a gap within that span counts, and the third attempt is final. An error without a request is never discarded.
+The new limit at once caught a mistake in [a change of the configuration](haproxy-held-download-on-hung-node.md), although most of its attempts had met a stall.
+
+With a load average of 150 to 200 on 16 cores, 9 of 281 attempts were discarded, 5 of them among the 21 of the hot-read limit, and no test failed.
+As root, the proxies and the test now run at a higher priority. Then 1 of 97 attempts of the most sensitive tests was discarded.
+
+Three tests still wait for the first health checks, because [uploads before those](upload-before-first-check.md) remain an open bug.
