@@ -119,6 +119,7 @@ func TestSlowNodeIsAvoidedUntilItRecovers(t *testing.T) {
 			t.Errorf("maxDuration=%s slowNodeReadCount=%d hedgeCount=%d", maxDuration, count, nodes.hedgeCount.Load())
 		}
 		stall.Store(0)
+		readForTenSeconds() // The last lost race counts for this long.
 		if readForTenSeconds(); slowNodeReadCount.Load() < readCount/5 {
 			t.Errorf("after the recovery: slowNodeReadCount=%d of readCount=%d", slowNodeReadCount.Load(), readCount)
 		}

@@ -15,7 +15,7 @@ const (
 	interimMargin = 4 * time.Millisecond
 	// lostHedgeUseCount is the charge for a hedge that did not answer first. If all lose, 1% of the requests are hedged.
 	lostHedgeUseCount = 10
-	// A check that is late by more than 1/maxLagDivisor of the request's age shows that the caller itself was stalled.
+	// A check that is late by more than 1/maxLagDivisor of the wait shows that the caller itself was stalled.
 	maxLagDivisor = 4
 )
 
@@ -88,16 +88,17 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 		silence = source.GetSilence(now) // Other requests show whether it has stopped since.
 	}
 	isSilent := silence >= silenceDelay
+	waitTime := age
 	watch.cause, delay = causeSlowResponse, max(silenceDelay, age/2)
 	if isSilent {
-		watch.cause = causeSilence
+		watch.cause, waitTime = causeSilence, silence
 	}
 	switch {
-	case (now-watch.dueAt)*maxLagDivisor > age: // The response may have arrived, and be unread.
+	case model.shareLag(now-watch.dueAt, silenceDelay/2, now)*maxLagDivisor > waitTime: // The response may have arrived, and be unread.
 		delay = silenceDelay / 2
 	case isSilent || age >= slowDelay:
 		hedgeIndex = watch.choice.Select(watch.index, now)
-		if hedgeIndex != watch.index && watch.choice.Sources[hedgeIndex].PredictLatency(now) <= age/2 &&
+		if hedgeIndex != watch.index && watch.choice.Sources[hedgeIndex].PredictLatency(now) <= waitTime/2 &&
 			model.hedgeBudgets[watch.cause].TryUse(hedgeLimit, now) {
 			return hedgeIndex, 0
 		}
@@ -108,6 +109,16 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 	}
 	watch.dueAt = now + delay
 	return NoIndex, delay
+}
+
+// shareLag returns the longest lag of the checks of the last period. A check can be on time just after a stall that others have seen.
+func (model *Model) shareLag(lag, period, now time.Duration) time.Duration {
+	if recentLag := time.Duration(model.lagNanoseconds.Load()); recentLag >= lag && model.laggedAt.getAge(now, never) < period {
+		return recentLag
+	}
+	model.lagNanoseconds.Store(int64(lag))
+	model.laggedAt.setTime(now)
+	return lag
 }
 
 // probeSilence replaces interim responses. It returns the age of the source's unanswered probe, and starts one after silenceDelay.
@@ -126,9 +137,14 @@ func (source *Source) probeSilence(silenceDelay, now time.Duration) time.Duratio
 // RecordOutcome takes the end of a race. A hedge that loses uses up the budget ten times as fast. One that wins makes the
 // time so far a sample of the original source, whose response the caller may never see.
 func (watch *Watch) RecordOutcome(hasHedgeWon bool, now time.Duration) {
-	if source := watch.choice.Sources[watch.index]; hasHedgeWon {
-		source.addSample(now-watch.sentAt, now)
-	} else {
+	source, age := watch.choice.Sources[watch.index], now-watch.sentAt
+	if !hasHedgeWon {
 		source.model.hedgeBudgets[watch.cause].chargeUses(lostHedgeUseCount-1, hedgeLimit, now)
+		return
+	}
+	source.addSample(age, now)
+	if watch.cause == causeSilence { // The age of a cold read includes the hedge's rebuild, which is not the source's fault.
+		source.own.addLoss(min(age, 2*source.model.getLateLimit()))
+		source.machine.addLoss(min(age, 2*source.model.getLateLimit()))
 	}
 }

@@ -205,6 +205,35 @@ func TestProbeReplacesInterimResponses(t *testing.T) {
 	}
 }
 
+func TestChecksAfterAStallOfTheCallerSendNoHedge(t *testing.T) {
+	choice := newSeparateChoice(2)
+	coldRead, _ := choice.StartWatch(0, 0, 0)
+	coldRead.dueAt = 100 * millisecond
+	choice.Sources[0].RecordRequest(99 * millisecond)
+	hotRead, delay := choice.StartWatch(0, 0, 107*millisecond)
+	stallEnd := 107*millisecond + delay // The hot read's check is on time.
+	coldIndex, _ := coldRead.CheckHedge(true, stallEnd)
+	hotIndex, delay := hotRead.CheckHedge(false, stallEnd)
+	laterIndex, _ := hotRead.CheckHedge(false, stallEnd+delay)
+	if coldIndex != NoIndex || hotIndex != NoIndex || laterIndex != 1 {
+		t.Errorf("coldIndex=%d hotIndex=%d laterIndex=%d", coldIndex, hotIndex, laterIndex)
+	}
+}
+
+func TestLostRaceCountsLessAmongManySamples(t *testing.T) {
+	for sampleCount, isHealthy := range map[int]bool{10: false, 10_000: true} {
+		choice := newSeparateChoice(2)
+		for range sampleCount {
+			choice.Sources[0].RecordLatency(millisecond, 0)
+		}
+		watch, age := runWatch(choice, false, 0, 0, 0)
+		watch.RecordOutcome(true, age)
+		if checkAt := map[bool]time.Duration{false: AvoidancePeriod, true: age}[isHealthy]; choice.Sources[0].IsHealthy(checkAt) != isHealthy {
+			t.Errorf("sampleCount=%d checkAt=%s, expected isHealthy=%t", sampleCount, checkAt, isHealthy)
+		}
+	}
+}
+
 func TestHedgesThatLoseAreLimitedTenTimesAsMuch(t *testing.T) {
 	const requestCount = 100_000
 	for isLost, expectedCount := range map[bool]int{false: 256 + requestCount/10, true: 26 + requestCount/100} {

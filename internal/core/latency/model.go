@@ -34,6 +34,8 @@ type Model struct {
 	drawCount              atomic.Uint64
 	hedgeBudgets           [hedgeCauseCount]Budget
 	probeBudget            Budget
+	lagNanoseconds         atomic.Int64 // of the check at laggedAt
+	laggedAt               instant
 	// hasInterimResponses is false until a source sends one. Proxies may never do so.
 	hasInterimResponses atomic.Bool
 }

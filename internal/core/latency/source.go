@@ -18,6 +18,9 @@ const (
 	minSampleWeight, maxSampleWeight = 1.0 / 8, 1.0 / 3
 	// A sample counts as at most maxSampleFactor times the mean or the slow limit, so one outlier hardly makes a source slow.
 	maxSampleFactor = 3
+	// A request that a silent source has lost to its hedge raises the mean to lossFactor times its age, and less in proportion if
+	// there are more than lossSampleCount recent samples. A quiet caller has no other evidence, and pays for each further one.
+	lossFactor, lossSampleCount = 16, 32
 	// maxSample bounds the time for which one stall keeps requests away from a source that has recovered.
 	maxSample = time.Second
 
@@ -27,6 +30,7 @@ const (
 // Machine is the estimate that several sources share because they run on one machine. The zero value is ready.
 type Machine struct {
 	meanNanoseconds atomic.Int64
+	sampleCountBits atomic.Uint64 // a float64, which decays like the mean
 	sampledAt       instant
 	silentSince     instant // the first request since the last response
 }
@@ -39,7 +43,18 @@ func (machine *Machine) addSample(sample, slowLimit, now time.Duration) {
 	mean, decay := float64(machine.meanNanoseconds.Load()), machine.computeDecay(now)
 	bounded := min(float64(min(sample, maxSample)), maxSampleFactor*max(mean*decay, float64(slowLimit)))
 	machine.meanNanoseconds.Store(int64(min(decay, 1-minSampleWeight)*mean + min(max(1-decay, minSampleWeight), maxSampleWeight)*bounded))
+	machine.sampleCountBits.Store(math.Float64bits(machine.getSampleCount()*decay + 1))
 	machine.sampledAt.setTime(now)
+}
+
+func (machine *Machine) getSampleCount() float64 {
+	return math.Float64frombits(machine.sampleCountBits.Load())
+}
+
+// addLoss follows addSample.
+func (machine *Machine) addLoss(age time.Duration) {
+	penalty := float64(min(age, maxSample)) * lossFactor * min(lossSampleCount/machine.getSampleCount(), 1)
+	machine.meanNanoseconds.Store(min(max(machine.meanNanoseconds.Load(), int64(penalty)), int64(maxSample)))
 }
 
 // predictLatency returns at least floor.
