@@ -141,6 +141,7 @@ func TestIsolationDelaysNoRead(t *testing.T) {
 func TestCandidateThatIsReplacedDuringARoundDoesNotCount(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, receivers := deleteWhileFirstRegionIsStopped(cluster), cluster.listRegionNodes(0)
+		cluster.setControllerDown(true) // The commit of the replacements would void the round by itself.
 		heal := cluster.isolateRegion(2)
 		cluster.failSteps(func(current step) bool {
 			if isRequest(current, wire.Summarize, receivers...) {
@@ -155,6 +156,7 @@ func TestCandidateThatIsReplacedDuringARoundDoesNotCount(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		cluster.requireNoNodeServes(subject)
 		heal()
+		cluster.setControllerDown(false)
 		cluster.finishScenario()
 	})
 }
