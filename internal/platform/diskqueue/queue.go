@@ -46,6 +46,8 @@ const (
 	MaxWaitingCount = 512
 	// activityPeriod is the time after a request for which further ones of its class are expected.
 	activityPeriod = time.Second
+	// repairActivityPeriod replaces it for the starts that repair yields to, because repair keeps the device full.
+	repairActivityPeriod = time.Minute
 	// minSlotTimeout is the least time after which a request in the device stops counting toward the depth. So a write
 	// to a frozen file system, or the retries of a bad sector, block no other request.
 	minSlotTimeout = 200 * time.Millisecond
@@ -150,10 +152,18 @@ func (queue *queue) selectClass(now time.Duration) (_ Class, exists bool) {
 	}
 	for class := range ClassCount {
 		if len(queue.classes[class].waiting) > 0 {
-			return class, class == ClassStart || freeCount > 1 || !queue.isClassActive(now, ClassStart)
+			return class, class == ClassStart || freeCount > 1 || !queue.expectsStart(now, class)
 		}
 	}
 	return 0, false
+}
+
+// expectsStart reports whether class leaves the device's last slot to the starts of views.
+func (queue *queue) expectsStart(now time.Duration, class Class) bool {
+	if activeUntil := queue.classes[ClassStart].activeUntil; class == ClassRepair && activeUntil > 0 {
+		return now < activeUntil-activityPeriod+repairActivityPeriod
+	}
+	return queue.isClassActive(now, ClassStart)
 }
 
 func (queue *queue) isClassActive(now time.Duration, class Class) bool {
