@@ -61,7 +61,11 @@ func (replicator *Replicator) handleEncode(
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.IsStripeDurable(tasks[index].ID.GetGroup(), acknowledged|assumed[taskIndexes[index]])
 	}
-	for position, encoding := range replicator.encodeInPasses(ctx, view, tasks, isSufficient) {
+	encode := replicator.encodeInPasses
+	if len(request.Regions) > 0 {
+		encode = replicator.encodeOnce
+	}
+	for position, encoding := range encode(ctx, view, tasks, isSufficient) {
 		encodings[taskIndexes[position]] = encoding
 	}
 	return &wire.EncodeResponse{Encodings: encodings}, nil

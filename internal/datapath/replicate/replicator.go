@@ -67,8 +67,9 @@ type Replicator struct {
 	restores                    singleflight.Group
 	promotionLimit, repairLimit restoreLimit
 	// failingSince maps a first primary to the time since which all its restores have failed.
-	failingSince   sync.Map
-	promotionCount prometheus.Counter
+	failingSince     sync.Map
+	runningEncodings sync.Map // From encodingKey to *runningEncoding.
+	promotionCount   prometheus.Counter
 }
 
 // NewReplicator returns a Replicator, and registers its handlers.

@@ -1,11 +1,17 @@
 package simulation
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const outageVideoCount, outageVideoBytes = 6, 4 * videoid.ChunkBytes
@@ -66,5 +72,35 @@ func TestReturningRegionGetsReplicasIfDemotionFails(t *testing.T) {
 			}
 		}
 		cluster.setInterceptor(nil)
+	})
+}
+
+// A full link delays an encoding until the next coordinator asks for the same fragments.
+func TestConcurrentEncodingsForAnotherRegionSendFragmentsOnce(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, err := cluster.uploadVideo(cluster.getSpareNode(1), 1, outageVideoBytes)
+		cluster.requireSuccess(err)
+		time.Sleep(5 * time.Second)
+		var writeCount atomic.Int64
+		cluster.delaySteps(500*time.Millisecond, func(current step) bool {
+			return isRequest(current, wire.PutFragments, cluster.getHolder(0)) && writeCount.Add(1) > 0
+		})
+		caller := cluster.getProcess(cluster.getSpareNode(1))
+		request := &wire.EncodeRequest{IDs: []videoid.ID{subject.id}, Assumed: []clustermap.SlotSet{0}, Regions: []int{0}}
+		var calls sync.WaitGroup
+		for range 2 {
+			calls.Go(func() {
+				view := caller.dataPath.Network.GetView()
+				response, err := peer.Call(caller.ctx, view, cluster.getHolder(cluster.width).index, wire.Encode, request, replicate.GetBulkOptions())
+				if err != nil || response.Encodings[0].Stored != view.GetRegionSlots(0, 0) {
+					t.Errorf("response=%+v err=%v, expected the slots of region 0", response, err)
+				}
+			})
+		}
+		if calls.Wait(); writeCount.Load() != 1 {
+			t.Errorf("writeCount=%d, expected 1", writeCount.Load())
+		}
+		cluster.setInterceptor(nil)
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(1), subject))
 	})
 }
