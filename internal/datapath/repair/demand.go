@@ -26,8 +26,7 @@ type demand struct {
 // shouldAwaitDemotion reports whether a copy of the video would cross between regions only to be released.
 func (demand demand) shouldAwaitDemotion(view peer.View, id videoid.ID) bool {
 	group := id.GetGroup()
-	if !demand.isDue || !view.AreReplicasDurable(group, view.GetResponsiveSlots(group, demand.replicas)) ||
-		!view.IsStripeDurable(group, view.GetResponsiveSlots(group, view.GetAllSlots(group))) {
+	if !demand.isDue || !view.AreReplicasDurable(group, view.GetResponsiveSlots(group, demand.replicas)) {
 		return false
 	}
 	for region := range clustermap.RegionCount {
@@ -36,6 +35,11 @@ func (demand demand) shouldAwaitDemotion(view peer.View, id videoid.ID) bool {
 		}
 	}
 	return false
+}
+
+// canDemote reports whether enough holders of group respond for a stripe.
+func canDemote(view peer.View, group uint32) bool {
+	return view.IsStripeDurable(group, view.GetResponsiveSlots(group, view.GetAllSlots(group)))
 }
 
 // fetchDemands leaves out the videos of one chunk, whose copies cost no more than this call.
@@ -80,7 +84,8 @@ func assessReplicas(ctx context.Context, view peer.View, batch []task) {
 	}
 }
 
-// excludeDemotingVideos returns those of ids that should not await their demotion.
+// excludeDemotingVideos returns those of ids that should not await their demotion. It does not ask canDemote, because
+// this node notices a returning region's holders one at a time. If they stay too few, that region's repair copies the videos.
 func excludeDemotingVideos(ctx context.Context, view peer.View, ids []videoid.ID) (remaining []videoid.ID) {
 	for batch := range slices.Chunk(ids, replicate.MaxBatchCount) {
 		for index, assessed := range fetchDemands(ctx, view, batch) {

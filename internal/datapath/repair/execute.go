@@ -128,7 +128,7 @@ func countWrittenBytes(getCodec func(group uint32) *erasure.Codec, batch []*task
 func (repairer *Repairer) selectDueTasks(view peer.View, current page, batch []*task) []*task {
 	marginLimit := repairer.backlog.getMarginLimit(current, batch[0].kind, time.Now())
 	return slices.DeleteFunc(batch, func(item *task) bool {
-		if item.demand.shouldAwaitDemotion(view, item.id) {
+		if item.demand.shouldAwaitDemotion(view, item.id) && canDemote(view, item.id.GetGroup()) {
 			item.state = taskSuperseded
 			return true
 		}
