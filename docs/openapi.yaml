@@ -246,7 +246,7 @@ paths:
                 ids: {type: array, maxItems: 100, items: {type: string}}
                 region: {type: string, description: The viewer's region. By default that of the node}
                 viewer: {type: string, description: Any stable name of the viewer. Its popular videos then come from the same few nodes}
-                expires_in_seconds: {type: integer, minimum: 1, maximum: 604800, description: Makes the URLs private}
+                expires_in_seconds: {type: integer, minimum: 1, maximum: 604800, description: Makes the URLs private. A gateway token may not set it}
       responses:
         "200":
           description: One entry per ID, in the order of the request

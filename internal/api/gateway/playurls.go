@@ -51,7 +51,7 @@ func (server *Server) handlePlayURLs(request *http.Request) (response, error) {
 	}
 	buffers := playBufferPool.Get().(*playBuffers)
 	defer playBufferPool.Put(buffers)
-	err = server.encodePlayURLs(buffers, body)
+	err = server.encodePlayURLs(buffers, body, hasToken(request, server.options.IsUploadToken))
 	return response{status: http.StatusOK, header: http.Header{"Content-Type": {"application/json"}}, body: slices.Clone(buffers.response)}, err
 }
 
@@ -59,9 +59,13 @@ func (server *Server) handlePlayURLs(request *http.Request) (response, error) {
 // net/http's parser and a goroutine would cost as much as five hits.
 func (server *Server) servePlayURLsOnLoop(post httpserver.ShortPost, writer *httpserver.ResponseWriter) (isAnswered bool) {
 	token := httputil.GetBearerToken(string(post.Authorization))
+	isUploadToken := server.options.IsUploadToken(token)
+	if server.options.Steering == nil || token == "" || !isUploadToken && !server.options.IsGatewayToken(token) {
+		return false
+	}
 	buffers := playBufferPool.Get().(*playBuffers)
 	defer playBufferPool.Put(buffers)
-	if server.options.Steering == nil || token == "" || !server.isPlayToken(token) || server.encodePlayURLs(buffers, post.Body) != nil {
+	if server.encodePlayURLs(buffers, post.Body, isUploadToken) != nil {
 		return false
 	}
 	server.metrics.countRequest(kindOther, http.StatusOK)
@@ -80,11 +84,14 @@ func (server *Server) isPlayToken(token string) bool {
 	return server.options.IsUploadToken(token) || server.options.IsGatewayToken(token)
 }
 
-// encodePlayURLs sets buffers.response to the answer to the request in body.
-func (server *Server) encodePlayURLs(buffers *playBuffers, body []byte) error {
+// encodePlayURLs sets buffers.response to the answer to the request in body. Only an upload token may create private URLs.
+func (server *Server) encodePlayURLs(buffers *playBuffers, body []byte, isUploadToken bool) error {
 	plan, err := server.planPlayURLs(&buffers.parser, body)
 	if err != nil {
 		return err
+	}
+	if plan.readURLKey != "" && !isUploadToken {
+		return newRequestError(http.StatusUnauthorized, "wrong token: expires_in_seconds needs the upload token")
 	}
 	output := append(buffers.response[:0], `{"videos":[`...)
 	for _, id := range plan.ids {

@@ -190,6 +190,15 @@ func TestPlayURLsAreEqualOnEveryPath(t *testing.T) {
 	}
 }
 
+func TestGatewayTokenGetsOnlyPublicPlayURLs(t *testing.T) {
+	options := newFixedSteering(t).getOptions()
+	options.IsGatewayToken = func(token string) bool { return token == "gateway-token" }
+	fixture := startFixture(t, options)
+	for body, expectedStatus := range map[string]int{`{"ids":[]}`: http.StatusOK, `{"ids":[],"expires_in_seconds":60}`: http.StatusUnauthorized} {
+		expectStatus(t, fixture.sendRequest(http.MethodPost, playURLsPath, strings.NewReader(body), "Authorization: Bearer gateway-token"), expectedStatus)
+	}
+}
+
 func newPlayServer(t testing.TB) *Server {
 	options := newFixedSteering(t).getOptions()
 	options.Signer = videotest.NewSigner()
@@ -203,7 +212,7 @@ func FuzzPlayRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var buffers playBuffers
 		isValid := json.Valid(bytes.TrimPrefix(body, []byte("\ufeff")))
-		if err := server.encodePlayURLs(&buffers, body); err == nil && (!isValid || !json.Valid(buffers.response)) {
+		if err := server.encodePlayURLs(&buffers, body, true); err == nil && (!isValid || !json.Valid(buffers.response)) {
 			t.Errorf("body=%q response=%q", body, buffers.response)
 		}
 	})
@@ -221,7 +230,7 @@ func BenchmarkPlayURLs(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var buffers playBuffers
 			for b.Loop() {
-				if err := server.encodePlayURLs(&buffers, body); err != nil {
+				if err := server.encodePlayURLs(&buffers, body, true); err != nil {
 					b.Fatal(err)
 				}
 			}

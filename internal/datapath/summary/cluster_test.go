@@ -28,10 +28,10 @@ const (
 // testCluster runs one Service per node on a simulated clock and network.
 type testCluster struct {
 	peer.MapSource
-	clusterMap              atomic.Pointer[clustermap.Map]
-	nodes                   []*testNode
-	ctx                     context.Context
-	callCount, messageBytes atomic.Int64
+	clusterMap atomic.Pointer[clustermap.Map]
+	nodes      []*testNode
+	ctx        context.Context
+	callCount  atomic.Int64
 }
 
 type testNode struct {
@@ -120,7 +120,6 @@ func (link *testLink) Send(request rpc.Request, done func(rpc.Response)) (cancel
 			_, response.Err = link.target.Network.HandleRPC(cluster.ctx, rpc.Incoming{Method: request.Method, Body: body, Response: encoded})
 			response.Body = encoded.Fields
 		}
-		cluster.messageBytes.Add(int64(len(body) + len(response.Body)))
 		time.Sleep(delay + time.Duration(link.target.extraDelay.Load()))
 		if !link.source.isStopped() && (response.Err != nil || !link.target.isStopped()) {
 			link.suspectAt.Store(0)
