@@ -49,7 +49,7 @@ func (c *Client) rankEndpoints(ctx context.Context, id string) (indexes []int) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, rankingTimeout)
 	defer cancel()
-	videos, err := c.requestPlayURLs(ctx, []string{id}, PlayOptions{})
+	videos, err := c.requestPlayURLs(ctx, c.endpoints, []string{id}, PlayOptions{})
 	if err != nil {
 		return nil
 	}

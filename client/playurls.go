@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -40,7 +41,11 @@ type PlayURLs struct {
 // URLs reflects the present load, so call it shortly before the view. It does not check that a video exists.
 func (c *Client) CreatePlayURLs(ctx context.Context, ids []string, options PlayOptions) (videos []PlayURLs, err error) {
 	for batch := range slices.Chunk(ids, maxPlayIDCount) {
-		entries, err := c.requestPlayURLs(ctx, batch, options)
+		entries, err := c.requestPlayURLs(ctx, c.endpoints, batch, options)
+		// During an upgrade, the nodes of release 0.6.0 answer 404.
+		for index := 0; errors.Is(err, ErrNotFound) && index < len(c.endpoints.endpoints); index++ {
+			entries, err = c.requestPlayURLs(ctx, c.endpoints.withPreferred([]int{index}), batch, options)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("create play URLs: %w", err)
 		}
@@ -49,7 +54,7 @@ func (c *Client) CreatePlayURLs(ctx context.Context, ids []string, options PlayO
 	return videos, nil
 }
 
-func (c *Client) requestPlayURLs(ctx context.Context, ids []string, options PlayOptions) ([]PlayURLs, error) {
+func (c *Client) requestPlayURLs(ctx context.Context, set *endpointSet, ids []string, options PlayOptions) ([]PlayURLs, error) {
 	parameters := struct {
 		IDs              []string `json:"ids"`
 		Region           string   `json:"region,omitempty"`
@@ -68,7 +73,7 @@ func (c *Client) requestPlayURLs(ctx context.Context, ids []string, options Play
 	creation := request{method: http.MethodPost, path: "/v1/play-urls", header: c.newAuthorizedHeader(), document: string(document), isHedged: true}
 	creation.header.Set("Content-Type", "application/json")
 	var videos []PlayURLs
-	err := c.executeRequest(ctx, c.endpoints, creation, func(a *attempt) error {
+	err := c.executeRequest(ctx, set, creation, func(a *attempt) error {
 		var response struct {
 			Videos []PlayURLs `json:"videos"`
 		}

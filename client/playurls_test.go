@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -130,4 +131,23 @@ func TestReadFollowsOneRedirect(t *testing.T) {
 			t.Errorf("%s: urls=%q err=%v", name, video.urls, err)
 		}
 	}
+}
+
+func TestCreatePlayURLsFindsAnUpgradedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, upgradedHost := range []string{"a", "b", "c", "none"} {
+			serveRequest := func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Host != upgradedHost {
+					writer.WriteHeader(http.StatusNotFound)
+				}
+				_, _ = io.WriteString(writer, `{"videos":[{"id":"a","error":"invalid"}]}`)
+			}
+			c := newTestClient(t, []string{"https://a", "https://b", "https://c"}, Options{Transport: handlerTransport(serveRequest)})
+			for range 3 {
+				if videos, err := c.CreatePlayURLs(t.Context(), []string{"a"}, PlayOptions{}); (len(videos) == 1) == (upgradedHost == "none") {
+					t.Errorf("upgradedHost=%s videos=%v err=%v", upgradedHost, videos, err)
+				}
+			}
+		}
+	})
 }
