@@ -22,8 +22,9 @@ type Stripe struct {
 	// Heads holds the head of each selected fragment that has one after KeepHeads, and nil for the others.
 	Heads [][]byte
 
-	codec *Codec
-	id    videoid.ID
+	codec            *Codec
+	id               videoid.ID
+	needsStartShards bool
 }
 
 // ComputeChecksum returns the checksum that Stripe.Checksums holds for a fragment's payload.
@@ -68,7 +69,7 @@ func (stripe *Stripe) AppendChunk(chunk []byte) error {
 	}
 	defer codec.workspaces.Put(space)
 	shardBytes := codec.getShardBytes(len(chunk))
-	stripe.appendToHeads(chunk)
+	stripe.appendToHeads(chunk, space.shards)
 	// The checksums precede the proof, so that no memory error can fall between the two unnoticed.
 	for index, shard := range space.shards {
 		stripe.Checksums[index] = updateChecksum(stripe.Checksums[index], shard[:shardBytes])

@@ -16,8 +16,8 @@ import (
 type TrailerVersion byte
 
 const (
-	// TrailerStartShard is a copy of the first shard of a fragment in the next region. Releases up to 0.6.0 write it on
-	// all but the last of a region's holders, so a region has 2w-1 shards of chunk 0. This release only reads it.
+	// TrailerStartShard is a copy of the first shard of a fragment in the next region. All but the last of a region's
+	// holders have one, so a region has 2w-1 shards of chunk 0. It is written only until the format allows heads.
 	TrailerStartShard TrailerVersion = 1
 	// TrailerHead is the payload of a head (package head). Writing it needs clustermap.FormatVersion4.
 	TrailerHead TrailerVersion = 2
@@ -72,8 +72,19 @@ func (stripe *Stripe) KeepHeads(layout head.Layout, manifest videoid.Manifest) {
 	}
 }
 
-// appendToHeads adds the next chunk to each head that has capacity for it.
-func (stripe *Stripe) appendToHeads(chunk []byte) {
+// KeepStartShards is KeepHeads for a cluster whose format allows only start shards, which then replace the heads.
+func (stripe *Stripe) KeepStartShards() { stripe.needsStartShards = true }
+
+// appendToHeads adds the next chunk to each head that has capacity for it. shards are those of chunk.
+func (stripe *Stripe) appendToHeads(chunk []byte, shards [][]byte) {
+	if stripe.needsStartShards {
+		stripe.needsStartShards = false
+		for fragment, payload := range stripe.Fragments {
+			if source, exists := stripe.codec.FindStartShard(stripe.id, fragment); exists && payload != nil {
+				stripe.Heads[fragment] = slices.Clip(bytes.Clone(shards[source][:stripe.codec.GetStartShardBytes()]))
+			}
+		}
+	}
 	for fragment, payload := range stripe.Heads {
 		if len(payload) < cap(payload) {
 			stripe.Heads[fragment] = append(payload, chunk...)

@@ -32,6 +32,9 @@ func (local *Store) getHeadTrailer(fragment *wire.Fragment) [][]byte {
 	if len(fragment.Head) == 0 {
 		return nil
 	}
+	if local.hasWritableStartShard(fragment) {
+		return erasure.TrailerStartShard.GetParts(fragment.Head)
+	}
 	width := local.Network.GetView().GetWidth(fragment.ID.GetGroup())
 	if !head.IsHeadSlot(fragment.ID, width, fragment.Index) || head.VerifyPayload(fragment.ID, fragment.Head) != nil {
 		return nil

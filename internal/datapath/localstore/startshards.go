@@ -3,13 +3,32 @@ package localstore
 import (
 	"errors"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// Stripes of releases up to 0.6.0 have start shards, which serve the first chunk until the backfill replaces them with heads.
+// Stripes from before format version 4 have start shards, which serve the first chunk until the backfill replaces them with heads.
+
+// ReadHeadOrStartShard returns the wire.Fragment.Head with which one of this node's fragments is handed off, or nil.
+func (local *Store) ReadHeadOrStartShard(id videoid.ID, fragment int) []byte {
+	if !head.HasHeads(id) || local.Network.GetView().AllowsFormat(clustermap.FormatVersion4) {
+		return local.ReadHead(id, fragment)
+	}
+	startShard, _, _ := local.readStartShard(id, fragment, singleShardAccess)
+	return startShard
+}
+
+// hasWritableStartShard reports whether fragment has a start shard instead of a head, and the format still needs those.
+func (local *Store) hasWritableStartShard(fragment *wire.Fragment) bool {
+	view := local.Network.GetView()
+	codec := view.GetCodec(fragment.ID.GetGroup())
+	_, exists := codec.FindStartShard(fragment.ID, fragment.Index)
+	return exists && int64(len(fragment.Head)) == codec.GetStartShardBytes() && !view.AllowsFormat(clustermap.FormatVersion4)
+}
 
 func (local *Store) readStartShard(id videoid.ID, fragment int, access DiskAccess) ([]byte, *buffer.Buffer, error) {
 	startShardBytes := local.Network.GetCodec(id.GetGroup()).GetStartShardBytes()

@@ -54,7 +54,7 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 	stored := handoff.Replicator.PutFragments(ctx, handoff.view, ids, func(index int) clustermap.SlotSet { return sent[index] },
 		func(target peer.Target) wire.Fragment {
 			id, payload := ids[target.Index], payloads[target.Index]
-			head := handoff.Local.ReadHead(id, target.Slot)
+			head := handoff.Local.ReadHeadOrStartShard(id, target.Slot)
 			return wire.Fragment{ID: id, Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload, Head: head}
 		})
 	var confirmations []peer.RecordLocations

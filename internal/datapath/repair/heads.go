@@ -21,7 +21,7 @@ const (
 	// HeadsCompleteName has the result of EncodeHeadLayout while every fragment is known to have the trailer of that
 	// layout. Without it, a node searches all of its groups.
 	HeadsCompleteName = "heads_complete"
-	// startShardsCompleteName keeps release 0.6.0 from searching for fragments without start shards, which this one writes.
+	// startShardsCompleteName keeps release 0.6.0 from searching for fragments without start shards, which partial sums leave.
 	startShardsCompleteName = "start_shards_complete"
 	// maxTrailerBatchCount keeps each burst of disk operations short beside client reads.
 	maxTrailerBatchCount = 8

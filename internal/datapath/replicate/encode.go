@@ -163,6 +163,8 @@ func (replicator *Replicator) encodeIntoMemory(ctx context.Context, task EncodeT
 			stripe = replicator.Network.GetCodec(task.ID.GetGroup()).StartStripe(task.ID, span.Manifest, uint64(task.Slots), memory)
 			if replicator.Network.GetView().AllowsFormat(clustermap.FormatVersion4) {
 				stripe.KeepHeads(replicator.Local.GetHeadLayout(), span.Manifest)
+			} else {
+				stripe.KeepStartShards()
 			}
 		}
 		for position := 0; err == nil && position < len(span.Chunks); position++ {

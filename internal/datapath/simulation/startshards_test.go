@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -25,15 +26,20 @@ func simulateStartShards(t *testing.T, scenario func(cluster *cluster, cold *vid
 
 func (cluster *cluster) createVideoWithStartShards() *video {
 	cold := cluster.createColdVideoOfSize(headVideoBytes)
+	cluster.requireStartShards(cold)
+	return cold
+}
+
+func (cluster *cluster) requireStartShards(cold *video) {
 	for slot := range cluster.getMap().GetAllSlots(0).All() {
-		if trailer, err := readTrailer(cluster.getHolder(slot), cold, cluster.width, slot); err != nil || len(trailer) > 0 {
-			cluster.fail(cold, "slot=%d has a trailer that release 0.6.0 cannot read: trailerBytes=%d err=%v", slot, len(trailer), err)
-		}
+		var expected []byte
 		if startShard := cluster.computeStartShard(slot, cold); startShard != nil {
-			cluster.overwriteTrailer(slot, cold, erasure.TrailerStartShard.GetParts(startShard)...)
+			expected = append([]byte{1}, startShard...)
+		}
+		if actual, err := readTrailer(cluster.getHolder(slot), cold, cluster.width, slot); err != nil || !bytes.Equal(actual, expected) {
+			cluster.fail(cold, "slot=%d lacks the trailer of release 0.6.0: trailerBytes=%d err=%v", slot, len(actual), err)
 		}
 	}
-	return cold
 }
 
 // computeStartShard returns nil for a slot without one.
@@ -78,12 +84,48 @@ func TestNoTrailerChangesBeforeUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
 	simulateStartShards(t, func(cluster *cluster, cold *video) {
 		cluster.checkQuiescence(func() { time.Sleep(2 * scrubInterval) })
+		cluster.drainNodes(cluster.getHolder(7))
+		cluster.finishScenario()
+		cluster.requireStartShards(cold)
 		slot := cluster.getHeadSlot(0, cold)
 		cluster.wipeNodes(cluster.getHolder(slot))
 		cluster.finishScenario()
 		if cluster.getLocalStore(slot).ReadHead(cold.id, slot) != nil {
 			cluster.fail(cold, "repair has written a head")
 		}
+	})
+}
+
+func TestStartShardsServeWithoutAnyOneHolderDuringBackfill(t *testing.T) {
+	t.Parallel()
+	simulateStartShards(t, func(cluster *cluster, cold *video) {
+		var stalled atomic.Pointer[node]
+		cluster.setInterceptor(func(current step) error {
+			if current.write != nil { // The backfill makes no progress.
+				return errInjected
+			}
+			if target := stalled.Load(); target != nil && isRequest(current, wire.ReadShards, target) {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})
+		cluster.finalizeUpgrade()
+		for slot := range cluster.width {
+			stalled.Store(cluster.getHolder(slot))
+			maxLatency := crossRegionRoundTrip / 2
+			if slot == cluster.getHeadSlot(0, cold) { // Only another region's holder can say that there is no head.
+				maxLatency = 4 * crossRegionRoundTrip
+			}
+			if latency := cluster.measureStart(0, cold); latency > maxLatency {
+				t.Errorf("slot=%d: latency=%v", slot, latency)
+			}
+		}
+		stalled.Store(nil)
+		cluster.crashNodes(cluster.getHolder(cluster.getHeadSlot(0, cold)))
+		defer cluster.isolateRegion(0)()
+		time.Sleep(2 * rebuild.RetentionPeriod)
+		_, err := cluster.readSlice(cluster.getSpareNode(0), cold, 0, 1)
+		cluster.requireSuccess(err)
 	})
 }
 

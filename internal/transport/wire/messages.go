@@ -267,7 +267,7 @@ type Fragment struct {
 	Index    int
 	Checksum uint32
 	Payload  []byte `msg:",zerocopy,limit=536870912"`
-	// Head is optional, and its receiver verifies it against ID. Release 0.6.0 sends a start shard here, which fails that.
+	// Head is optional, and its receiver verifies it against ID. Before format version 4 it is a start shard instead.
 	Head []byte `msg:",zerocopy,limit=536870912"`
 
 	Owner     *buffer.Buffer `msg:"-"`
