@@ -29,6 +29,7 @@ Each figure is the slowest view of two runs, in ms, before the overlap below.
 | Their start | 376 | 410 | 668 |
 | Their seek | 327 | 285 | 678 |
 
+With the overlap, three further runs of each fault gave 67 to 133 ms between frames, starts of 370 to 679 ms, and seeks of 251 to 532 ms.
 A killed node refuses the connection, and costs nothing measurable. A paused one costs the hedge delay of 250 ms, and a handshake with the next node.
 
 ## Ranges on a slow link
