@@ -66,7 +66,8 @@ func (tracker *delayTracker) wasLate(node clustermap.NodeIndex, now time.Duratio
 func (tracker *delayTracker) addSource(node clustermap.NodeIndex, wasSlow bool, now time.Duration) *latency.Source {
 	if tracker.sources == nil {
 		tracker.sources = map[clustermap.NodeIndex]*latency.Source{}
-		tracker.model.NewSource(nil, nil).RecordLatency(0, now) // The typical delay is 0.
+		tracker.model.AcceptedLatency = maxDelayFactor * latency.GetLateLimit(0) // The model then bounds no sample further.
+		tracker.model.NewSource(nil, nil).RecordLatency(0, now)                  // The typical delay is 0.
 	}
 	source, delay := tracker.model.NewSource(nil, nil), time.Duration(0)
 	if wasSlow {
