@@ -37,7 +37,7 @@ func TestBusyDisksDoNotTurnSumsIntoDecodes(t *testing.T) {
 		cluster.startNodes(replaced)
 		cluster.waitForFragments(replaced, ids, videoCount, time.Minute)
 		if decodeCount := cluster.sumCounter("coralreel_repair_decodes_total"); decodeCount > 0 {
-			t.Errorf("decodeCount=%v of videoCount=%d, expected only partial sums", decodeCount, videoCount)
+			cluster.fail(nil, "decodeCount=%v of videoCount=%d, expected only partial sums", decodeCount, videoCount)
 		}
 	})
 }
