@@ -21,29 +21,29 @@ type attemptResult struct {
 func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt, error) {
 	c, results := f.client, make(chan attemptResult, 2)
 	// A proxy that has relayed an interim response can no longer repeat a refused read in another region.
-	isTimed := f.retryAfterCount == 0
-	startAttempt := func(index int) *attempt {
+	wasRefused := f.retryAfterCount > 0
+	startAttempt := func(index int, isTimed bool) *attempt {
 		started, r := c.newAttempt(ctx, f.set.endpoints[index]), f.addressRequest(r, index)
-		r.isTimed = isTimed
+		r.isTimed = isTimed && !wasRefused
 		go func() {
 			opened, err := started.openResponse(r)
 			results <- attemptResult{opened, err, index}
 		}()
 		return started
 	}
-	first := startAttempt(f.index)
 	watch, delay := f.set.StartWatch(f.index, c.options.HedgeDelay, c.getElapsed())
+	first := startAttempt(f.index, watch.IsTimed)
 	hedgeIndex := latency.NoIndex
 	for hedgeIndex == latency.NoIndex {
 		select {
 		case result := <-results:
 			return result.attempt, result.err
 		case <-time.After(delay):
-			hedgeIndex, delay = watch.CheckHedge(!isTimed || first.isProcessing.Load(), c.getElapsed())
+			hedgeIndex, delay = watch.CheckHedge(wasRefused || first.isProcessing.Load(), c.getElapsed())
 		}
 	}
-	f.hasHedged, r.isHedge = true, true
-	hedge := startAttempt(hedgeIndex)
+	f.hasHedged, r.isDuplicate = true, watch.IsDuplicate(c.getElapsed())
+	hedge := startAttempt(hedgeIndex, true)
 
 	result := <-results
 	if result.err != nil && isRetryable(result.err) {

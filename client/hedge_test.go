@@ -126,6 +126,27 @@ func TestSlowNodeIsAvoidedUntilItRecovers(t *testing.T) {
 	})
 }
 
+// The client is new, as that of each command is.
+func TestViewCountsOnceIfItsFirstEndpointNeverAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, content := videotest.GenerateVideo(1, 0, 10)
+		var hasFirstRead, isCounted atomic.Bool
+		c := newTestClient(t, simulatedEndpoints, Options{HedgeDelay: time.Second, Transport: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			if !isVideoRequest(request) {
+				writer.WriteHeader(http.StatusNotFound)
+			} else if !hasFirstRead.Swap(true) {
+				<-request.Context().Done()
+			} else {
+				isCounted.Store(request.Header.Get(httputil.HedgedReadField) == "")
+				_, _ = writer.Write(content)
+			}
+		})})
+		if _, err := c.Download(t.Context(), id.String(), io.Discard); err != nil || !isCounted.Load() {
+			t.Errorf("isCounted=%t err=%v", isCounted.Load(), err)
+		}
+	})
+}
+
 func TestRetryAfterARefusalAsksForNoInterimResponse(t *testing.T) {
 	id, _ := videotest.GenerateVideo(1, 0, 10)
 	c := newTestClient(t, simulatedEndpoints, Options{MaxAttempts: 2, Transport: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {

@@ -28,8 +28,8 @@ type request struct {
 	header       http.Header
 	// isHedged allows a second, concurrent attempt.
 	isHedged bool
-	// isHedge marks that second attempt. isTimed makes an attempt a sample of its endpoint's latency.
-	isHedge, isTimed bool
+	// isDuplicate keeps that second attempt from counting as a view. isTimed makes an attempt a sample of its endpoint's latency.
+	isDuplicate, isTimed bool
 	// isVideoRead lets a play URL or a redirect replace path.
 	isVideoRead bool
 	// handlerTime extends the stall timeout until the response header.
@@ -133,7 +133,7 @@ func (a *attempt) sendRequest(r request) error {
 	}
 	httpRequest.ContentLength = r.bodyBytes
 	maps.Copy(httpRequest.Header, r.header)
-	if r.isHedge {
+	if r.isDuplicate {
 		httpRequest.Header.Set(httputil.HedgedReadField, "1")
 	}
 	if r.isTimed {

@@ -13,14 +13,25 @@ const (
 	maxSilenceDelay = time.Second
 	// interimMargin, plus the typical latency, is the time after which a working source sends an interim response.
 	interimMargin = 4 * time.Millisecond
-	// lostHedgeUseCount is the charge for a hedge that did not answer first. If all lose, 1% of the requests are hedged.
+	// A source with busyOpenCount open requests gets one timed request per timingInterval. The responses to the others show
+	// that it works, so they need no interim responses. And its samples would come in batches, which are not independent.
+	busyOpenCount  = 4
+	timingInterval = 5 * time.Millisecond
+	// lostHedgeUseCount is the charge for a hedge that did not answer first.
 	lostHedgeUseCount = 10
 	// A check that is late by more than 1/maxLagDivisor of the wait shows that the caller itself was stalled.
 	maxLagDivisor = 4
 )
 
-// hedgeLimit's burst covers the requests that are waiting for a machine when it stops.
-var hedgeLimit = BudgetLimit{BurstCount: 256, RequestsPerUse: 10, RefillInterval: 20 * time.Millisecond}
+// The bursts cover the requests that are waiting for a machine when it stops. Many slow responses mean an overload, to
+// which their hedges would add.
+var (
+	silenceLimit = BudgetLimit{BurstCount: 256, RequestsPerUse: 20, RefillInterval: 20 * time.Millisecond}
+	hedgeLimits  = [hedgeCauseCount]BudgetLimit{
+		causeSilence:      silenceLimit,
+		causeSlowResponse: {BurstCount: 256, RequestsPerUse: 200, RefillInterval: 20 * time.Millisecond},
+	}
+)
 
 // hedgeCause selects a budget. Hedges of slow responses often lose, because both wait for one rebuild, and that must not
 // stop those of silent sources.
@@ -39,6 +50,9 @@ func (model *Model) GetInterimDelay() time.Duration {
 
 // Watch decides when one request is hedged. Unlike the other types, it is not safe for concurrent use.
 type Watch struct {
+	// IsTimed says that the request must ask for an interim response, and be passed to RecordRequest and RecordLatency.
+	IsTimed bool
+
 	choice        Choice
 	index         int
 	fixedDelay    time.Duration
@@ -49,12 +63,16 @@ type Watch struct {
 // StartWatch takes a request to the source at index, and returns the time until the first call of CheckHedge. If fixedDelay
 // is positive, the request is hedged at that age, whatever its source does.
 func (choice Choice) StartWatch(index int, fixedDelay, now time.Duration) (watch Watch, delay time.Duration) {
-	model := choice.Sources[index].model
+	source := choice.Sources[index]
+	model := source.model
 	for cause := range model.hedgeBudgets {
-		model.hedgeBudgets[cause].RecordRequest(hedgeLimit, now)
+		model.hedgeBudgets[cause].RecordRequest(hedgeLimits[cause], now)
 	}
-	model.probeBudget.RecordRequest(hedgeLimit, now)
+	model.probeBudget.RecordRequest(silenceLimit, now)
 	watch = Watch{choice: choice, index: index, fixedDelay: fixedDelay, sentAt: now}
+	if watch.IsTimed = source.timedAt.getAge(now, never) >= timingInterval || source.openCount.Load() < busyOpenCount; watch.IsTimed {
+		source.timedAt.setTime(now)
+	}
 	delay = cmp.Or(fixedDelay, model.getSilenceDelay())
 	watch.dueAt = now + delay
 	return watch, delay
@@ -78,18 +96,10 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 	model := source.model
 	silenceDelay := model.getSilenceDelay()
 	slowDelay := cmp.Or(watch.fixedDelay, max(SlowResponseDelay, silenceDelay))
-	silence := age
-	switch {
-	case watch.fixedDelay > 0:
-		silence = 0
-	case !model.hasInterimResponses.Load():
-		silence = source.probeSilence(silenceDelay, now)
-	case isProcessing:
-		silence = source.GetSilence(now) // Other requests show whether it has stopped since.
-	}
+	silence := watch.measureSilence(isProcessing, silenceDelay, now)
 	isSilent := silence >= silenceDelay
 	waitTime := age
-	watch.cause, delay = causeSlowResponse, max(silenceDelay, age/2)
+	watch.cause, delay = causeSlowResponse, max(silenceDelay, age)
 	if isSilent {
 		watch.cause, waitTime = causeSilence, silence
 	}
@@ -99,16 +109,34 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 	case isSilent || age >= slowDelay:
 		hedgeIndex = watch.choice.Select(watch.index, now)
 		if hedgeIndex != watch.index && watch.choice.Sources[hedgeIndex].PredictLatency(now) <= waitTime/2 &&
-			model.hedgeBudgets[watch.cause].TryUse(hedgeLimit, now) {
+			model.hedgeBudgets[watch.cause].TryUse(hedgeLimits[watch.cause], now) {
 			return hedgeIndex, 0
 		}
-	case isProcessing || age >= silenceDelay:
+	case silence >= silenceDelay/2: // A shorter one is the usual gap between two responses.
+		delay = min(max(silenceDelay-silence, silenceDelay/4), slowDelay-age)
+	default:
 		delay = min(delay, slowDelay-age)
-	default: // The typical latency has grown.
-		delay = min(max(silenceDelay-age, silenceDelay/2), slowDelay-age)
 	}
 	watch.dueAt = now + delay
 	return NoIndex, delay
+}
+
+// measureSilence returns the time for which the source has owed a response.
+func (watch *Watch) measureSilence(isProcessing bool, silenceDelay, now time.Duration) time.Duration {
+	source, silence := watch.choice.Sources[watch.index], now-watch.sentAt
+	hasInterimResponses := source.model.hasInterimResponses.Load()
+	switch {
+	case watch.fixedDelay > 0:
+		return 0
+	case !watch.IsTimed:
+		silence = min(silence, source.respondedAt.getAge(now, never))
+	case isProcessing || !hasInterimResponses:
+		silence = source.GetSilence(now) // Other requests show whether it has stopped since.
+	}
+	if hasInterimResponses {
+		return silence
+	}
+	return source.probeSilence(silence, silenceDelay, now)
 }
 
 // shareLag returns the longest lag of the checks of the last period. A check can be on time just after a stall that others have seen.
@@ -122,16 +150,21 @@ func (model *Model) shareLag(lag, period, now time.Duration) time.Duration {
 }
 
 // probeSilence replaces interim responses. It returns the age of the source's unanswered probe, and starts one after silenceDelay.
-func (source *Source) probeSilence(silenceDelay, now time.Duration) time.Duration {
-	silence := source.GetSilence(now)
+func (source *Source) probeSilence(silence, silenceDelay, now time.Duration) time.Duration {
 	if probeAge := source.probedAt.getAge(now, never); probeAge <= silence {
 		return probeAge
 	}
-	if silence >= silenceDelay && source.probe != nil && source.model.probeBudget.TryUse(hedgeLimit, now) {
+	if silence >= silenceDelay && source.probe != nil && source.model.probeBudget.TryUse(silenceLimit, now) {
 		source.probedAt.setTime(now)
 		source.probe()
 	}
 	return 0
+}
+
+// IsDuplicate reports whether the original source will probably still serve the request, so that the hedge must not count
+// as a view. One that has answered nothing lately may never do so, and new callers would keep asking it first.
+func (watch *Watch) IsDuplicate(now time.Duration) bool {
+	return watch.choice.Sources[watch.index].HasRespondedWithin(time.Minute, now)
 }
 
 // RecordOutcome takes the end of a race. A hedge that loses uses up the budget ten times as fast. One that wins makes the
@@ -139,7 +172,7 @@ func (source *Source) probeSilence(silenceDelay, now time.Duration) time.Duratio
 func (watch *Watch) RecordOutcome(hasHedgeWon bool, now time.Duration) {
 	source, age := watch.choice.Sources[watch.index], now-watch.sentAt
 	if !hasHedgeWon {
-		source.model.hedgeBudgets[watch.cause].chargeUses(lostHedgeUseCount-1, hedgeLimit, now)
+		source.model.hedgeBudgets[watch.cause].chargeUses(lostHedgeUseCount-1, hedgeLimits[watch.cause], now)
 		return
 	}
 	source.addSample(age, now)

@@ -61,11 +61,15 @@ func (o *operation) checkHedge() {
 		o.mutex.Unlock()
 		return
 	}
-	route, redirectTarget := o.route, o.redirectTarget
+	route := o.route
+	hedge := attempt{
+		endpoint: route.endpoints[hedgeIndex], isHedge: true, redirectTarget: o.redirectTarget, sentAt: now,
+		isTimed: o.canBeTimed(), isDuplicate: o.canBeTimed() && o.watch.IsDuplicate(now),
+	}
 	o.runningCount, o.isHedged, o.hasHeader = 2, true, false
 	o.mutex.Unlock()
 	o.client.hedgeCount.Add(1)
-	o.sendWithFailover(route, attempt{endpoint: route.endpoints[hedgeIndex], isHedge: true, redirectTarget: redirectTarget, sentAt: now})
+	o.sendWithFailover(route, hedge)
 }
 
 // checkStall takes an upload or a body, which the Go client does not hedge. It probes their endpoint while that is quiet,
@@ -95,7 +99,7 @@ func (o *operation) recordInterim(a *attempt) {
 // recordHeader takes the header of a final response. It returns errHedgeLost if the attempt should not read its body.
 func (o *operation) recordHeader(a *attempt, isSuccess bool) error {
 	now := o.client.getElapsed()
-	if a.isAnswered || o.client.isPlain {
+	if a.isAnswered || !a.isTimed {
 		a.endpoint.source.RecordResponse(now)
 	} else {
 		a.endpoint.source.RecordLatency(now-a.sentAt, now)

@@ -2,6 +2,7 @@ package loadgen_test
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -24,7 +25,12 @@ func TestOnlyTheStandardClientAsksForInterimResponsesAndMarksHedges(t *testing.T
 				}
 				next.ServeHTTP(w, request)
 			})
-			f.Nodes[0].Pause()
+			f.Nodes[0].Intercept(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+				if strings.HasPrefix(request.URL.Path, "/v1/videos/") {
+					f.Nodes[0].Pause() // It answers its first read.
+				}
+				next.ServeHTTP(w, request)
+			})
 			options := f.getOptions(loadgen.PatternCold, 100)
 			options.Workload.IsPlain = isPlain
 			result := runWorkload(t, options)

@@ -65,7 +65,7 @@ func (o *operation) appendReadRequest(request []byte, a *attempt) []byte {
 	if a.interimDelay > 0 && !o.region.isProxy {
 		request = httputil.AppendInterimValue(append(request, "\r\n"+httputil.InterimField+": "...), a.interimDelay)
 	}
-	if a.isHedge && !o.client.isPlain {
+	if a.isDuplicate {
 		request = append(request, "\r\n"+httputil.HedgedReadField+": 1"...)
 	}
 	return append(request, "\r\n\r\n"...)
