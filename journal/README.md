@@ -55,6 +55,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Real-size videos: hot reads, misses, cold reads and uploads](real-size.md)
 - [Viral fan-out and overload, on real processes](viral-fan-out.md)
 - [Starting a cold video without crossing regions](first-chunk.md)
+- [Heads: one seek per prefetch](heads.md)
+- [Reading ahead, and counting heat, only for what is watched](read-ahead-and-heat.md)
 - [Transport between processes](transport.md)
 - [Partial bodies and ambiguous framing](request-framing.md)
 - [Slow clients](slow-clients.md)
