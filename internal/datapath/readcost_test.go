@@ -35,12 +35,13 @@ type readClass struct {
 
 // listReadClasses has budgets of allocated bytes that one unpooled copy of a real-size video exceeds twentyfold.
 // At that size 500 allocations are those of crypto/tls, one per record.
+// A real-size cold read asks a candidate and a head, and rebuilds three ranges from 15 holders.
 func listReadClasses() []readClass {
 	return []readClass{
 		{"small miss", 8300, 1, false, readCost{"calls": 1, "allocs": 30, "B": 4000}},
 		{"small cold read", 8300, 48, true, readCost{"calls": 3, "allocs": 90, "B": 20_000}},
 		{"real-size miss", 8_300_000, 1, false, readCost{"calls": 9, "allocs": 1000, "B": 400_000}},
-		{"real-size cold read", 8_300_000, 1, true, readCost{"calls": 40, "allocs": 2500, "B": 400_000}},
+		{"real-size cold read", 8_300_000, 1, true, readCost{"calls": 47, "allocs": 2500, "B": 400_000}},
 	}
 }
 
