@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
@@ -48,6 +49,8 @@ func (tracker *Tracker) GetSummary() protocol.SettingsSummary {
 	for _, setting := range current.effective.ListSettings() {
 		switch {
 		case setting.Source == config.SourceClusterNode:
+		case setting.Key == config.KeyRepairRate && setting.Source == config.SourceDefault && !installed.AllowsFormat(clustermap.FormatVersion4):
+			// Release 0.6.0 has another default.
 		case slices.Contains(sharedKeys, setting.Key):
 			summary.Shared[setting.Key] = setting.Value
 		case slices.Contains(sizedKeys, setting.Key):
