@@ -71,3 +71,23 @@ The author of [that change](minimum-format-version.md) wrote this section. Each 
 | `TestPromotionReplacesStoppedPrimary`, `TestStatusCoversReplacedNodesWithEmptyQueues` | They lost the old version and the unverified summaries, in their names too |
 | The tests of a finalization in `rpc`, `controller`, `mapstore` and the simulation | They raise version 3 to 4 |
 | The growth in two steps, in `placement` and the simulation | They build the unmarked nodes of a stored map without a plan at version 2 |
+
+## With the identity of disks, and joining
+
+The author of [those](disk-identity.md) [changes](joining.md) wrote this section.
+
+| Test | Change |
+| --- | --- |
+| `TestFormerProcessAcknowledgesNoWriteOfAnotherOutdatedRegion` | The expected failure is replaced by `TestFormerProcessCountsTowardNoQuorum`, with two processes |
+| `TestUndialableNodeServesItsReplicasAfterAGap`, `TestListingSucceedsWithinFaultBudgetBeforeNodesOfNewGroupsStart` | They were expected failures, and now pass |
+| The simulation's tests of refused, undialable and returning processes, `TestReplacedNodesOfNewGroupDoNotPassForNew`, and `localstore`'s `openStore` | They run at format version 3, where their subject still applies |
+| The simulation's tests of new groups on unstarted nodes | They build the map that release 0.6.0 plans |
+| `TestChangesMoveLittleAndEndBalanced` | **Looser** for a removal and an addition in one change, which now move twice as many slots. Each half keeps the bound |
+| `TestNodesThatStartInSequenceShareExistingVideos` | Now `TestAddedNodesShareExistingVideos`, with the same bounds. Nodes that bring groups join together in it |
+| `TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust`, `TestNodesThatGetGroupsInALaterChangeAreRegistered`, the guard "empty disks claim nothing before it" | Deleted with their subjects |
+| The other tests of withheld moves in `placement` | Rewritten for joining |
+| `TestCopiedDirectories` | It starts the controllers, because a copy needs a commit |
+| `TestCandidateThatIsReplacedDuringARoundDoesNotCount` | It stops the controllers, because their commit hid the guard |
+| `TestNodeThatOtherRegionsCannotDialServesReadsAndFailsRegionsCheck` | Now `...RemainsAGateway`, because the node is no longer refused |
+| `TestNodeThatWasReplacedUnderItsAddressStopsServing` | The former process stays at `503` instead of exiting |
+| `TestMonitoringMatchesRunningCluster`, `TestClusterCommandPlansThenApplies` | The epoch is a node's instead of 1, and an added node is `joining` |

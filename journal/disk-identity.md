@@ -49,6 +49,17 @@ A write that the former disks helped to acknowledge was planned under the old ve
 - **Letting an uncommitted node stage uploads.** With a region down, the gateway then issued an ID that it could neither make durable nor delete, and answered `504`. The node now refuses chunks and the ping before the ID.
 - **Leaving the disk sequences alone.** Without dial-backs both processes reach their peers, and each took the other's number for proof of its own age. Only the disks in the map now raise it. A snapshot that is proved old draws a new identity, which also covers most clones.
 
+An independent test of the first version found more:
+
+| Finding | Fix |
+| --- | --- |
+| `--replace` kept the identity if a formatted disk remained. With the capacity disk in a new machine and the former one running on its fast disk, 10 of 30 uploads were lost | `--replace` always draws one. `--format-disk` replaces one disk and keeps it |
+| With the vote left to the controllers, a failure of their DNS fenced all nine nodes | Only a controller that finds another process counts against a node that has not moved |
+| A replacement or first process that was never committed superseded its own committed successor, through one controller with an outdated entry | It gives way to disks that were drawn later and committed while it waited |
+| A crash in a copy's first start erased the evidence of the copy in 4 of 6 attempts | The same write records it |
+| A restored cluster with one node down made 172 commits in 30 s | A process replaces its identity once |
+| An uncommitted forwarder failed the step of its whole region, which doubled the time of an upload | It checks only the slot list |
+
 ## Results
 
 | Check | Release 0.6.0 | Now |
@@ -61,7 +72,7 @@ A cache hit runs no new instruction: a superseded process closes its cache, as a
 
 ## Limits, and what remains
 
-- A block-level clone that no peer can date has the identity of its original. So has a machine that got only some of another's disks.
+- A block-level clone that no peer can date has the identity of its original. So has a machine that got some of another's disks and starts without `--replace`.
 - A lookup in which the gateway and all four candidates predate the commit can miss a delete, as with any old map.
 - Before the finalization, addresses decide as in release 0.6.0, with its three faults. If two sets of disks of one node run at the finalization and neither was a replacement under this release, the first heartbeat wins.
 - Once the minimum format version is 4, delete `transport/peer/verification.go`, `deletion/refusal.go` with `freshness`'s refusals, the nodes in `membership`'s `samplePeers`, and `transport/rpc/expiry.go`.

@@ -49,12 +49,10 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if os.Getenv("GOGC") == "" {
 		storeOptions.SetGCPercent = debug.SetGCPercent
 	}
-	var hasFormatted bool
 	if options.FormatEmpty {
-		hasFormatted, err = process.formatEmptyDirectories(storeOptions)
-		options.Replace = hasFormatted
+		options.Replace, err = process.formatEmptyDirectories(storeOptions)
 	} else {
-		hasFormatted, err = formatStore(storeOptions, options)
+		err = formatStore(storeOptions, options)
 	}
 	if err != nil {
 		return nil, err
@@ -67,7 +65,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err != nil {
 		return nil, err
 	}
-	if err := process.recordOrigin(store, options, hasFormatted); err != nil {
+	if err := process.recordOrigin(store, options); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	process.metrics.MustRegister(blobstore.NewDiskCollector(store))
@@ -88,25 +86,25 @@ func raiseThreadLimit(volumeCount int) {
 
 // recordOrigin records what this machine knows about lost writes: the operator's flag, and whether
 // the volumes are copies. What it cannot know, its peers detect (localstore.SequenceTable).
-func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions, hasFormatted bool) error {
+func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions) error {
 	recordedBirthTimes, err := store.GetValue(birthTimesName)
-	isCopy := store.HasCopiedVolume() || !hasBirthTimes(store.ListHealthyDirectories(), recordedBirthTimes)
+	copyMark, _ := store.GetValue(blobstore.CopiedValueName) // Only a closed store fails.
 	switch {
 	case err != nil:
 	case options.Initialize:
 		err = localstore.MarkNew(store)
-	case options.Replace && hasFormatted && !isCopy:
-		err = localstore.MarkUnsynced(store) // Any disk that remains has the identity.
-	case options.Replace:
+	case options.Replace: // Even with a formatted disk: that may have come from a machine which keeps its others.
 		err = localstore.MarkReplaced(store)
-	case isCopy:
+	case copyMark != nil || store.HasCopiedVolume() || !hasBirthTimes(store.ListHealthyDirectories(), recordedBirthTimes):
 		process.logger.Warn("the storage directories are copies, so this node catches up before it counts")
 		err = localstore.MarkCopied(store)
 	}
-	if err == nil && recordedBirthTimes != nil {
-		// A node with full disks must start. The next start tries again.
-		if err := store.SetValue(birthTimesName, nil); err != nil {
-			process.logger.Warn("cannot remove the recorded birth times of the volumes", "error", err)
+	for name, value := range map[string][]byte{birthTimesName: recordedBirthTimes, blobstore.CopiedValueName: copyMark} {
+		if err == nil && value != nil {
+			// A node with full disks must start. The next start tries again.
+			if err := store.SetValue(name, nil); err != nil {
+				process.logger.Warn("cannot remove the evidence of the volumes' origin", "name", name, "error", err)
+			}
 		}
 	}
 	return err
@@ -139,24 +137,24 @@ func (process *process) formatEmptyDirectories(storeOptions blobstore.Options) (
 	return formattedCount > 0, nil
 }
 
-func formatStore(storeOptions blobstore.Options, options RunOptions) (hasFormatted bool, err error) {
+func formatStore(storeOptions blobstore.Options, options RunOptions) error {
 	if options.Initialize {
 		formattedCount, err := blobstore.CountFormatted(storeOptions)
 		if err != nil {
-			return false, err
+			return err
 		}
 		if formattedCount > 0 {
-			return false, errors.New("--initialize is for the first start only, and this node's directories are already formatted: start without it")
+			return errors.New("--initialize is for the first start only, and this node's directories are already formatted: start without it")
 		}
 	}
 	if options.Initialize || options.Replace {
 		if err := blobstore.CheckDirectories(storeOptions); err != nil {
-			return false, err
+			return err
 		}
-		formattedCount, err := blobstore.Format(storeOptions)
-		return formattedCount > 0, err
+		_, err := blobstore.Format(storeOptions)
+		return err
 	}
-	return false, nil
+	return nil
 }
 
 func readMap(path string) (*clustermap.Map, error) {

@@ -30,8 +30,7 @@ func newStorageFixture(t *testing.T) storageFixture {
 		FastDirectories:     []string{filepath.Join(directory, "data/fast")},
 		CapacityDirectories: []string{filepath.Join(directory, "data/capacity")},
 	}}
-	_, err := formatStore(fixture.options, RunOptions{Initialize: true})
-	fixture.requireSuccess(err)
+	fixture.requireSuccess(formatStore(fixture.options, RunOptions{Initialize: true}))
 	if blobstore.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {
 		t.Skip("the file system records no birth times")
 	}
@@ -57,7 +56,7 @@ func (fixture storageFixture) withStore(action func(*blobstore.DiskStore)) {
 // runNode starts and stops the node, and reports whether it still claims to have lost no write.
 func (fixture storageFixture) runNode(options RunOptions) (isOriginal bool) {
 	fixture.withStore(func(store *blobstore.DiskStore) {
-		fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options, false))
+		fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options))
 		groups, err := store.GetValue("groups")
 		fixture.requireSuccess(err)
 		isOriginal = groups != nil && !strings.Contains(string(groups), `"is_replaced":true`)

@@ -25,8 +25,8 @@ const (
 )
 
 // fetchAdmission calls a sample of the peers with a method that they serve only to the process at the node's address.
-// refuser, if not nil, is part of the sample.
-func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *string) admissionResult {
+// refuser, if not nil, is part of the sample. With needsSuccessor, only peers that have found another process refuse it.
+func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *string, needsSuccessor bool) admissionResult {
 	current := a.GetMap()
 	peers := a.samplePeers(current, caller)
 	if refuser != nil && !slices.Contains(peers, *refuser) {
@@ -56,7 +56,7 @@ func (a *Agent) fetchAdmission(ctx context.Context, caller rpc.Caller, refuser *
 	switch {
 	case admissionCount > refusalCount:
 		return admissionGranted
-	case admissionCount == 0 && 2*refusalCount > len(peers):
+	case !needsSuccessor && admissionCount == 0 && 2*refusalCount > len(peers):
 		return admissionRefused
 	// The former processes of one machine admit each other, so peers that have found a replacement outweigh admissions.
 	case supersededCount > admissionCount && 3*supersededCount > len(peers):

@@ -127,6 +127,21 @@ func TestRecoveryNeedsAMajorityOrTheFaultBudget(t *testing.T) {
 	}
 }
 
+func TestRecoveryWithAcceptMinorityIgnoresUnstartedNodes(t *testing.T) {
+	current := membershiptest.CreateMap(t, 3).Clone()
+	epochs := slices.Repeat([]clustermap.Epoch{current.Epoch}, len(current.Nodes))
+	clear(epochs[:3])
+	for _, node := range current.Nodes[3:] {
+		node.Name, node.IsJoining = node.Name+"-added", true
+		current.Nodes, epochs = append(current.Nodes, node), append(epochs, 0)
+	}
+	for _, acceptsMinority := range []bool{false, true} {
+		if _, err := planRecoveryFromEpochs(current, epochs, "founder", false, acceptsMinority); (err == nil) != acceptsMinority {
+			t.Errorf("acceptsMinority=%t: err=%v", acceptsMinority, err)
+		}
+	}
+}
+
 // The 10 nodes of east are a majority, because each other region has 4.
 func TestRecoveryRefusesWhileAnUnreachableQuorumCanAcknowledgeUploads(t *testing.T) {
 	for _, testCase := range []struct {

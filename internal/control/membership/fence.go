@@ -46,7 +46,9 @@ type fenceState struct {
 
 	checkedAddress string
 	locatedAddress string // at which this process has last answered, or empty
-	isSuperseded   bool   // another process has answered at the node's address since then
+	// confirmedAddress is the node's address at the start, or the last one at which this process or a controller has found it.
+	confirmedAddress string
+	isSuperseded     bool // another process has answered at the node's address since then
 	// firstTimeoutAt and lastTimeoutAt delimit the latest series of checks that have timed out after a refusal.
 	firstTimeoutAt, lastTimeoutAt time.Time
 	// refusedSince is the start of the present series of checks with the result admissionRefused, or zero.
@@ -132,11 +134,19 @@ func (a *Agent) UpdateFence(ctx context.Context, transport FenceTransport) (isOw
 	}
 	// The transport stays open from here on, because the peers' answers decide.
 	transport.SetFenced(false)
+	if isOwn || fence.confirmedAddress == "" {
+		fence.confirmedAddress = fence.checkedAddress
+	}
+	// The controllers' failed dials say nothing against a process with an identity that has not moved: their own DNS may be down.
+	needsSuccessor := a.GetMap().Nodes[a.index].HasIdentity() && fence.confirmedAddress == fence.checkedAddress
 	result := admissionUnknown
 	if fence.isHeartbeatAccepted.Load() {
 		result = admissionGranted
 	} else if refuser != nil || a.CheckFence() != nil || !fence.refusedSince.IsZero() {
-		result = a.fetchAdmission(ctx, transport, refuser)
+		result = a.fetchAdmission(ctx, transport, refuser, needsSuccessor)
+	}
+	if result == admissionGranted {
+		fence.confirmedAddress = fence.checkedAddress
 	}
 	isRefusalLasting := fence.recordAdmission(result, time.Now())
 	networkErr, isNetworkError := errors.AsType[net.Error](err)
@@ -146,6 +156,7 @@ func (a *Agent) UpdateFence(ctx context.Context, transport FenceTransport) (isOw
 		if fence.err.Swap(nil) != nil {
 			a.logger.Info("this process is the one at its node's address, and serves again", "address", fence.checkedAddress)
 		}
+	case needsSuccessor && !isRefusalLasting:
 	case refuser != nil && isNetworkError && networkErr.Timeout() && fence.recordTimeout(time.Now()) && !isRefusalLasting:
 	case refuser != nil || isRefusalLasting:
 		a.setFence("its peers do not find it there: stop it if the node has moved or was replaced, and otherwise check the network")

@@ -219,6 +219,10 @@ func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, 
 	var missing []durability.Holder
 	servingCount := 0
 	for index, node := range current.Nodes {
+		// Nobody can remove an unstarted node without a quorum, so the operator's word must suffice.
+		if acceptsMinority && epochs[index] == 0 && node.IsJoining && len(current.GetNodeGroups(clustermap.NodeIndex(index))) == 0 {
+			continue
+		}
 		if node.State.IsServing() {
 			servingCount++
 		}

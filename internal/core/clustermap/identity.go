@@ -9,7 +9,7 @@ type DiskOrigin uint8
 const (
 	// OriginReplacement is that of empty or copied disks. They count only once the map names them, and they have caught up since.
 	OriginReplacement DiskOrigin = iota
-	// OriginFirst is that of disks with no known predecessor. They count while the map names none, and otherwise become a replacement.
+	// OriginFirst is that of disks with no known predecessor. They count while the map names none, and replace earlier ones.
 	OriginFirst
 	// OriginUpgraded is that of disks from before release 0.7.0. They count while the map names none, and are otherwise superseded.
 	OriginUpgraded
@@ -17,8 +17,10 @@ const (
 
 // DiskIdentity is what a node's disks record about themselves.
 type DiskIdentity struct {
-	ID     uint64     `json:"id"` // Random, and not 0.
+	ID     uint64     `json:"id"` // Not 0. Its upper bits are the time of its drawing, and the others are random.
 	Origin DiskOrigin `json:"origin"`
+	// ProposedAt is the epoch of the first map that disks without a commit have found to be the newest, or 0.
+	ProposedAt Epoch `json:"proposed_at,omitempty"`
 	// CommittedAt is the highest Node.DiskEpoch that the disks have seen with their ID, or 0.
 	CommittedAt Epoch `json:"committed_at,omitempty"`
 }
@@ -61,6 +63,9 @@ func (m *Map) GetIdentityStatus(node NodeIndex, identity DiskIdentity) IdentityS
 		}
 		return IdentityCurrent
 	case identity.CommittedAt != 0 || identity.Origin == OriginUpgraded:
+		return IdentitySuperseded
+	// Later disks were committed while these waited. The clocks decide only between two sets of disks that both had no commit.
+	case entry.DiskID > identity.ID && (identity.Origin == OriginFirst || identity.ProposedAt != 0 && entry.DiskEpoch > identity.ProposedAt):
 		return IdentitySuperseded
 	}
 	return IdentityPending

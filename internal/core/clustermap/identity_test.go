@@ -16,6 +16,7 @@ func TestIdentityStatusAndProposal(t *testing.T) {
 		isUnfinalized, isJoining bool
 		diskID                   uint64
 		diskEpoch, committedAt   clustermap.Epoch
+		proposedAt               clustermap.Epoch
 		origin                   clustermap.DiskOrigin
 		expected                 clustermap.IdentityStatus
 		expectedProposal         string
@@ -29,7 +30,11 @@ func TestIdentityStatusAndProposal(t *testing.T) {
 		"replacement with earlier claims":  {diskID: ownID, diskEpoch: 3, origin: replacement, expected: pending},
 		"committed replacement":            {diskID: ownID, diskEpoch: 3, committedAt: 3, origin: replacement, expected: current},
 		"first disks at their commit":      {diskID: ownID, diskEpoch: 3, origin: first, expected: current},
-		"initialized again":                {diskID: otherID, diskEpoch: 3, origin: first, expected: pending},
+		"initialized again":                {diskID: ownID - 1, diskEpoch: 3, origin: first, expected: pending},
+		"first disks after a replacement":  {diskID: otherID, diskEpoch: 3, origin: first, expected: superseded},
+		"overtaken by a later replacement": {diskID: otherID, diskEpoch: 4, proposedAt: 3, origin: replacement, expected: superseded},
+		"overtaken by an earlier one":      {diskID: ownID - 1, diskEpoch: 4, proposedAt: 3, origin: replacement, expected: pending, expectedProposal: "replacement"},
+		"replacement with a slow clock":    {diskID: otherID, diskEpoch: 3, proposedAt: 4, origin: replacement, expected: pending, expectedProposal: "replacement"},
 		"former process":                   {diskID: otherID, diskEpoch: 4, committedAt: 3, origin: first, expected: superseded},
 		"former process without a commit":  {diskID: otherID, diskEpoch: 4, origin: upgraded, expected: superseded},
 		"a recovery has lost the commit":   {diskID: otherID, diskEpoch: 3, committedAt: 4, origin: replacement, expected: pending, expectedProposal: "replacement"},
@@ -40,7 +45,7 @@ func TestIdentityStatusAndProposal(t *testing.T) {
 		if testCase.isUnfinalized {
 			m.FormatVersion = clustermap.FormatVersion3
 		}
-		identity := clustermap.DiskIdentity{ID: ownID, Origin: testCase.origin, CommittedAt: testCase.committedAt}
+		identity := clustermap.DiskIdentity{ID: ownID, Origin: testCase.origin, CommittedAt: testCase.committedAt, ProposedAt: testCase.proposedAt}
 		actualProposal := ""
 		if proposal := m.ProposeIdentity(0, identity); proposal != nil {
 			actualProposal = map[bool]string{false: "first", true: "replacement"}[proposal.IsReplacement]

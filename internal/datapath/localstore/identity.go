@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -19,7 +18,8 @@ import (
 // It is saved after the GroupTable, so a restart never finds a commit without the withdrawal of the claims that preceded it.
 
 func drawIdentity(origin clustermap.DiskOrigin) clustermap.DiskIdentity {
-	return clustermap.DiskIdentity{ID: 1 + rand.Uint64N(math.MaxUint64), Origin: origin}
+	const randomBitCount = 21
+	return clustermap.DiskIdentity{ID: uint64(time.Now().UnixMilli())<<randomBitCount | rand.Uint64N(1<<randomBitCount) | 1, Origin: origin}
 }
 
 // loadIdentity draws an identity if the disks have none.
@@ -63,12 +63,16 @@ func (table *GroupTable) saveIdentityLocked() error {
 	return nil
 }
 
-// MarkReplaced is MarkUnsynced for disks of which another process may still use the originals. They get a new identity.
+// MarkReplaced is MarkUnsynced for disks whose identity another process may still have. They get a new identity.
 func MarkReplaced(store blobstore.Store) error {
+	// After a crash between the steps, neither the former identity nor, without one, the former claims may remain.
+	if err := replaceIdentity(store, encodeIdentity(drawIdentity(clustermap.OriginReplacement))); err != nil {
+		return err
+	}
 	if err := MarkUnsynced(store); err != nil {
 		return err
 	}
-	return replaceIdentity(store, nil)
+	return replaceIdentity(store, nil) // Open draws one with which a joining node can prove its first start.
 }
 
 // replaceIdentity stores value as the identity. Without space, it clears the store's values, so that Open draws one.
@@ -92,17 +96,18 @@ func (table *GroupTable) followIdentityLocked(view peer.View) (isReplacementComm
 	case self.DiskID == identity.ID:
 		isReplacementCommitted = identity.NeedsCatchUp()
 		identity.CommittedAt = self.DiskEpoch
-	case identity.Origin == clustermap.OriginFirst && identity.CommittedAt == 0:
+	case identity.Origin == clustermap.OriginFirst && identity.CommittedAt == 0 && identity.ID > self.DiskID:
 		*identity = drawIdentity(clustermap.OriginReplacement) // The node was initialized again.
 	}
 	return isReplacementCommitted
 }
 
-// replaceCommittedIdentity makes the disks that the map names a replacement of themselves. The caller then resets the table, which saves it.
-func (table *GroupTable) replaceCommittedIdentity() {
+// replaceLoadedIdentity gives disks that have counted since this process started a new identity. The caller then resets the table,
+// which saves it.
+func (table *GroupTable) replaceLoadedIdentity() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if view := table.network.GetView(); view.AllowsFormat(clustermap.FormatVersion4) && view.CheckIdentity() == nil {
+	if view := table.network.GetView(); view.AllowsFormat(clustermap.FormatVersion4) && view.CheckIdentity() == nil && table.replacedAt == 0 {
 		table.identity = drawIdentity(clustermap.OriginReplacement)
 		table.network.SetIdentity(table.identity)
 	}

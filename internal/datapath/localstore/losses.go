@@ -84,11 +84,14 @@ func (table *GroupTable) ConfirmMap(view peer.View) {
 		if !table.isJoining {
 			table.stored.ReplacedDiskID = 0
 		}
+		if view.GetIdentityStatus() == clustermap.IdentityPending && table.identity.CommittedAt == 0 && table.identity.ProposedAt == 0 {
+			table.identity.ProposedAt = view.Epoch
+		}
 		// Until the upgrade is finalized, the process at the node's address is the node.
 		if !table.isJoining && !view.AllowsFormat(clustermap.FormatVersion4) && table.identity.Origin == clustermap.OriginReplacement {
 			table.identity.Origin = clustermap.OriginFirst
-			table.network.SetIdentity(table.identity)
 		}
+		table.network.SetIdentity(table.identity)
 		table.saveLocked()
 	}
 }

@@ -181,7 +181,7 @@ func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 		local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
 		// The loss of a volume clears the number, so only a snapshot starts with a lower one. Its original may still run.
 		if own > 0 && own == table.ownAtStart {
-			local.Groups.replaceCommittedIdentity()
+			local.Groups.replaceLoadedIdentity()
 		}
 		if table.hasAdvanced.Store(false); local.Groups.reset(true) {
 			local.AdvanceSequence()

@@ -100,6 +100,7 @@ type node struct {
 	isPoweredOff    bool            // Connections to the stopped node time out instead of being refused.
 	isMapStale      bool            // The node misses the controllers' updates, and learns maps from peers only.
 	isUnmounted     bool            // The node lacks some volumes until mountVolumes.
+	wasRestored     bool            // The node has run on a snapshot, whose identity may be superseded.
 	hasFailed       bool            // The node has been marked down, or has lost records.
 
 	// former, unless it is nil, gets the calls from outdatedRegion. See replaceRunningNode.

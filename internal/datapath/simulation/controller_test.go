@@ -166,7 +166,11 @@ func (cluster *cluster) restartSupersededNodes() {
 	for _, member := range cluster.listNodes() {
 		if running := cluster.getProcess(member); running != nil && errors.Is(running.dataPath.CheckMembership(), peer.ErrSuperseded) {
 			cluster.crashNodes(member)
-			cluster.withLock(func() { member.disk = member.disk.Clone(memorystore.Options{}) })
+			cluster.withLock(func() {
+				if member.disk = member.disk.Clone(memorystore.Options{}); !member.wasRestored {
+					cluster.failLocked(nil, "node=%s is superseded on its own disks", member.name)
+				}
+			})
 			cluster.requireSuccess(localstore.MarkReplaced(member.disk))
 			cluster.startNodes(member)
 		}

@@ -139,7 +139,7 @@ func (cluster *cluster) snapshotDisk(target *node) (restore func()) {
 		cluster.withLock(func() {
 			cluster.stopNodesLocked(false, []*node{target})
 			cluster.recordLossLocked(target, "old disk")
-			target.disk, target.storedMap = oldDisk, oldMap
+			target.disk, target.storedMap, target.wasRestored = oldDisk, oldMap, true
 			cluster.checkAllVideosLocked()
 		})
 	}

@@ -138,6 +138,28 @@ func TestOutdatedSnapshotSupersedesItsRunningOriginal(t *testing.T) {
 	})
 }
 
+// No copy can catch up while one candidate is down, so each repeats its check of the peers' sequences.
+func TestRestoredClusterCommitsEachNodeOnce(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		holders := cluster.getHolders(0, 1, 2, 3, 4, 5, 6, 7)
+		var restores []func()
+		for _, holder := range holders {
+			restores = append(restores, cluster.snapshotDisk(holder))
+		}
+		time.Sleep(3 * time.Minute)
+		cluster.crashNodes(cluster.getHolder(8))
+		for _, restore := range restores {
+			restore()
+		}
+		cluster.startNodes(holders...)
+		time.Sleep(10 * time.Second)
+		epoch := cluster.getMap().Epoch
+		if time.Sleep(time.Minute); cluster.getMap().Epoch != epoch {
+			cluster.fail(nil, "the map has gone from epoch=%d to epoch=%d without an event", epoch, cluster.getMap().Epoch)
+		}
+	})
+}
+
 // Without a controller quorum the former process stays the node, and both run their rounds.
 func TestUncommittedReplacementDisturbsNoRunningNode(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
@@ -172,6 +194,9 @@ func TestReplacementIsRefilledButCountsOnlyAfterItsCommit(t *testing.T) {
 		requireCounted(gateway, false)
 		requireCounted(target, false)
 		time.Sleep(30 * time.Second)
+		if cluster.getProcess(target).dataPath.Local.Groups.IsIntact(0) {
+			cluster.fail(nil, "node=%s claims every record of its slot before the commit", target.name)
+		}
 		if actual := cluster.collectStatus(gateway); actual.DegradedVideos != 0 || actual.IsFaultBudgetWhole {
 			cluster.fail(nil, "before the commit: degradedVideos=%d isFaultBudgetWhole=%t", actual.DegradedVideos, actual.IsFaultBudgetWhole)
 		}

@@ -98,7 +98,7 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 		sampled = selectDestination(view, view.SampleUploadGroup(gateway, sampler.random), func(node clustermap.NodeIndex) bool {
 			fullAt, wasFull := sampler.fullAt[node]
 			_, isAvoided := avoided[node]
-			return isAvoided || view.Nodes[node].IsJoining || wasFull && time.Since(fullAt) < maxFullAge
+			return isAvoided || wasFull && time.Since(fullAt) < maxFullAge
 		})
 		if sampled.targets != 0 && sampler.aborts.hasBacklog(sampled.group) {
 			sampled.targets, hasAbortBacklog = 0, true

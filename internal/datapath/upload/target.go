@@ -71,8 +71,8 @@ func (target *target) handleWriteReplica(
 	if err == nil && storesReplica(request) {
 		err = target.local.WaitUntilServing(ctx, request.ID)
 	}
-	if err == nil {
-		err = target.checkVersion(request, origin.Epoch)
+	if err == nil && storesReplica(request) {
+		err = target.local.CheckVersion(request.ID, origin.Epoch)
 	}
 	response := &wire.WriteResponse{}
 	response.AddStatus(view.Self, wire.GetStatus(err))
@@ -83,10 +83,10 @@ func storesReplica(request *wire.WriteReplicaRequest) bool {
 	return request.Step == wire.WriteStepWhole || request.Step == wire.WriteStepSeal
 }
 
-// checkVersion fails a step that stores a replica if the group's slot list has changed since epoch.
-func (target *target) checkVersion(request *wire.WriteReplicaRequest, epoch clustermap.Epoch) error {
+// checkSlotList fails a step that stores a replica if the group's slot list has changed since epoch.
+func (target *target) checkSlotList(request *wire.WriteReplicaRequest, epoch clustermap.Epoch) error {
 	if storesReplica(request) {
-		return target.local.CheckVersion(request.ID, epoch)
+		return target.local.CheckSlotList(request.ID, epoch)
 	}
 	return nil
 }
@@ -118,7 +118,7 @@ func (target *target) performStep(request *wire.WriteReplicaRequest) error {
 func (target *target) forwardStep(view peer.View, origin peer.Origin, request *wire.WriteReplicaRequest) *wire.WriteResponse {
 	nodes, response := append([]clustermap.NodeIndex{view.Self}, request.Forward...), &wire.WriteResponse{}
 	// Each node compares the slot list with that of view.Epoch. This check ties view to the gateway's epoch.
-	if err := target.checkVersion(request, origin.Epoch); err != nil {
+	if err := target.checkSlotList(request, origin.Epoch); err != nil {
 		for _, node := range nodes {
 			response.AddStatus(node, wire.GetStatus(err))
 		}

@@ -56,6 +56,9 @@ func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembe
 		}
 	}
 	document := newest.cloneDocument()
+	if slices.ContainsFunc(volumes, func(volume *volume) bool { return volume.isCopy }) {
+		document.Values[CopiedValueName] = []byte{1}
+	}
 	if len(missing) > lateCount || len(members) == 0 {
 		document.deleteDependentValues()
 		state.document.Store(&stateDocument{PreviousTokens: tokens, Values: document.Values})

@@ -12,6 +12,8 @@ const (
 	PinsValueName = "pins"
 	// IdentityValueName names the identity of the node's disks, which the replacement of one of them does not change.
 	IdentityValueName = "disk-identity-v1"
+	// CopiedValueName is set with the write that ends HasCopiedVolume, so that no crash hides a copy. The caller removes it.
+	CopiedValueName = "copied-volume"
 	// HeatValueName names the heat snapshot.
 	HeatValueName = "heat"
 	// AbortsValueName names the IDs of the refused uploads that still lack a durable tombstone. It has the format's version.
@@ -25,7 +27,7 @@ const (
 // dependsOnRecords reports whether a loss of records voids the named value. The exceptions claim nothing about
 // the records, and an older version of one is safe.
 func dependsOnRecords(name string) bool {
-	return name != PinsValueName && name != AbortsValueName && name != IdentityValueName && !hasOwnFile(name)
+	return name != PinsValueName && name != AbortsValueName && name != IdentityValueName && name != CopiedValueName && !hasOwnFile(name)
 }
 
 // listSnapshotNames returns the values that are saved periodically, and of which the previous version is almost as good.

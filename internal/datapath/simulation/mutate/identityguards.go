@@ -49,6 +49,16 @@ func listIdentityGuards() []guard {
 			"TestUncommittedReplacementDisturbsNoRunningNode",
 		},
 		{
+			"identity: a snapshot draws only one", "internal/datapath/localstore/identity.go",
+			" && table.replacedAt == 0", "",
+			"TestRestoredClusterCommitsEachNodeOnce",
+		},
+		{
+			"identity: uncommitted disks are not intact", "internal/datapath/localstore/registration.go",
+			"table.network.GetView().CheckIdentity() != nil || ", "",
+			"TestReplacementIsRefilledButCountsOnlyAfterItsCommit",
+		},
+		{
 			"identity: a commit raises the version of the node's groups", identityPath,
 			"if proposal.IsReplacement {", "if false {",
 			"TestWriteFromBeforeACommitGetsNoAcknowledgement",
