@@ -59,11 +59,11 @@ func measureStorageUsage(c cluster) (usage storageUsage) {
 // checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file. Those take a few pages
 // per volume, which is nothing in a library, so they also have their own limits after the first checkpoints. It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
-	const videoCount, sizeBytes, minRatio, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.8, 1.903, 80 << 10
+	const videoCount, sizeBytes, minRatio, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.8, 1.903, 96 << 10
 	// This limit includes the empty cluster. Each region also keeps a head of one chunk.
 	const maxTotalRatio = 1.83 + 3.0*chunkBytes/sizeBytes
-	// A node's checkpoints take 36 KiB, and its other files 92 KiB. One more page on each node exceeds either limit.
-	const maxCheckpointBytes, maxOtherBytes = 38 << 10, 94 << 10
+	// A node's checkpoints take 36 KiB, and its other files 116 KiB, with the two reserve files of its map. One more page on each node exceeds either limit.
+	const maxCheckpointBytes, maxOtherBytes = 38 << 10, 118 << 10
 	// A volume that is never idle writes its checkpoint after up to 4 minutes.
 	const checkpointTimeout = 5 * time.Minute
 	c.waitForRepair()
