@@ -145,11 +145,12 @@ func TestRestoredClusterCommitsEachNodeOnce(t *testing.T) {
 		var restores []func()
 		for _, holder := range holders {
 			restores = append(restores, cluster.snapshotDisk(holder))
+			time.Sleep(time.Minute) // The later snapshots have seen a higher sequence of this node.
 		}
-		time.Sleep(3 * time.Minute)
 		cluster.crashNodes(cluster.getHolder(8))
-		for _, restore := range restores {
+		for index, restore := range restores {
 			restore()
+			cluster.requireSuccess(localstore.MarkCopied(holders[index].disk))
 		}
 		cluster.startNodes(holders...)
 		time.Sleep(10 * time.Second)
