@@ -104,6 +104,10 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Queueing each disk's requests in the node](disk-queues.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
+- [Repair at the speed of the disks and links](repair-at-disk-speed.md)
+- [Ordering each log by bucket: prototyped, not shipped](ordered-logs.md)
+- [Scrubbing by segment](scrub-by-segment.md)
+- [A returning region receives only its fragments](returning-region.md)
 - [Repair rounds and deletion probes that cost by what changed](idle-repair.md)
 - [Finding differing videos by set reconciliation](set-reconciliation.md)
 - [What the store's reads and writes cost](store-costs.md)

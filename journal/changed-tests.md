@@ -91,3 +91,10 @@ The author of [those](disk-identity.md) [changes](joining.md) wrote this section
 | `TestNodeThatOtherRegionsCannotDialServesReadsAndFailsRegionsCheck` | Now `...RemainsAGateway`, because the node is no longer refused |
 | `TestNodeThatWasReplacedUnderItsAddressStopsServing` | The former process stays at `503` instead of exiting |
 | `TestMonitoringMatchesRunningCluster`, `TestClusterCommandPlansThenApplies` | The epoch is a node's instead of 1, and an added node is `joining` |
+
+## Repair at the speed of the disks
+
+| Changed test | Change |
+| --- | --- |
+| `TestPageIsBounded`, and the other tests of `repair/backlog_test.go` | A page now has 32 buckets unless it reaches `maxPageRecordCount`, so a bucket that fills a page has that many records. Two cases check the new bounds |
+| `TestBadSectorCostsOnlyItsRecords` | It has a further case, the scrub of a segment |
