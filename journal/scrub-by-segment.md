@@ -23,4 +23,7 @@ or the file is short, missing or unreadable, its records are found in the index 
 
 It no longer compares an intact header with the index. A header is bound to its position, so that misses only a lost overwrite, which a rebuild of the index would trust too.
 
+The first version ended a cycle only at the newest segment. A review found that a log which grows faster than it is scrubbed then never returns to its old segments.
+A cycle now also ends after 1.25 times the volume's content. Fixing its last segment at its start would have left a new record unverified for up to 1.5 intervals.
+
 A walk over the index remains, for the replicas' digests, misplaced records and outdated trailers. A segment counts as at most an eighth of a cycle, so that a nearly empty disk is scrubbed between frequent restarts.

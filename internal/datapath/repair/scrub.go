@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,13 +20,16 @@ import (
 // Each volume has a scrubber that reads its log. Another one walks the index, and verifies the replicas against their IDs.
 
 const (
-	// scrubCursorName holds the binary ID of the last verified video, followed by the last verified segment of each
-	// volume in 4 bytes, big-endian. So restarts do not starve the end of a cycle.
+	// scrubCursorName holds the binary ID of the last verified video, followed by the logCursor of each volume in 8 bytes,
+	// big-endian. So restarts do not starve the end of a cycle.
 	scrubCursorName    = blobstore.ScrubValueName
 	cursorSaveInterval = 10 * time.Minute
 	// scrubCycleShare finishes a cycle early, which leaves a margin for downtime and growth.
 	scrubCycleShare = 0.75
-	maxScrubPage    = 1024
+	// maxLogCycleShare ends the cycle of a log that grows faster than it is scrubbed, within the interval. The segments
+	// that existed at its start have a share of about 1 together, and come first.
+	maxLogCycleShare = 1.25
+	maxScrubPage     = 1024
 )
 
 // SetScrubInterval replaces ScrubInterval. The cycles continue from their cursors.
@@ -38,6 +42,20 @@ func (repairer *Repairer) getScrubInterval() time.Duration {
 	return cmp.Or(time.Duration(repairer.scrubIntervalOverride.Load()), repairer.ScrubInterval)
 }
 
+// logCursor has the last verified segment of a volume in its low half, and the cycle's share so far as a float32 in its high half.
+type logCursor struct{ atomic.Uint64 }
+
+func (cursor *logCursor) getSegment() uint32 { return uint32(cursor.Load()) }
+
+func (cursor *logCursor) addResult(result blobstore.ScrubResult) {
+	share := math.Float32frombits(uint32(cursor.Load()>>32)) + float32(result.Share)
+	if result.Cursor != 0 && share < maxLogCycleShare {
+		cursor.Store(uint64(math.Float32bits(share))<<32 | uint64(result.Cursor))
+	} else {
+		cursor.Store(0)
+	}
+}
+
 // scrubStep verifies at most maxShare of a cycle, and returns the share that it has verified.
 type scrubStep func(maxShare float64) (share float64, err error)
 
@@ -46,11 +64,11 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 	store := repairer.Local.Blobs
 	var cursor atomic.Pointer[videoid.ID]
 	cursor.Store(&videoid.ID{})
-	segmentCursors := make([]atomic.Uint32, store.CountVolumes())
+	segmentCursors := make([]logCursor, store.CountVolumes())
 	if value, _ := store.GetValue(scrubCursorName); len(value) >= videoid.EncodedBytes { // Without it, the cycles start again.
 		cursor.Store(new(videoid.ID(value)))
-		for index := range min(len(segmentCursors), (len(value)-videoid.EncodedBytes)/4) {
-			segmentCursors[index].Store(binary.BigEndian.Uint32(value[videoid.EncodedBytes+4*index:]))
+		for index := range min(len(segmentCursors), (len(value)-videoid.EncodedBytes)/8) {
+			segmentCursors[index].Store(binary.BigEndian.Uint64(value[videoid.EncodedBytes+8*index:]))
 		}
 	}
 	steps := []scrubStep{func(maxShare float64) (float64, error) {
@@ -66,8 +84,8 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 	}}
 	for volumeIndex := range segmentCursors {
 		steps = append(steps, func(maxShare float64) (float64, error) {
-			result, err := store.ScrubSegment(volumeIndex, segmentCursors[volumeIndex].Load(), maxShare)
-			segmentCursors[volumeIndex].Store(result.Cursor)
+			result, err := store.ScrubSegment(volumeIndex, segmentCursors[volumeIndex].getSegment(), maxShare)
+			segmentCursors[volumeIndex].addResult(result)
 			repairer.scrubbedCount.Add(float64(result.RecordCount))
 			return result.Share, err
 		})
@@ -86,7 +104,7 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 		if time.Since(savedAt) > cursorSaveInterval {
 			value := slices.Clone(cursor.Load()[:])
 			for index := range segmentCursors {
-				value = binary.BigEndian.AppendUint32(value, segmentCursors[index].Load())
+				value = binary.BigEndian.AppendUint64(value, segmentCursors[index].Load())
 			}
 			savedAt = time.Now()
 			_ = store.SetValue(scrubCursorName, value) // A failure only repeats some work.

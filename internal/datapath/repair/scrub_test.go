@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,4 +90,42 @@ func TestScrubVerifiesEveryRecordWithinInterval(t *testing.T) {
 			})
 		})
 	}
+}
+
+// growingStore has a further segment after each one, as a log that grows faster than it is scrubbed.
+type growingStore struct {
+	blobstore.Store
+	cycleCount atomic.Int64
+}
+
+func (*growingStore) CountVolumes() int { return 1 }
+
+func (store *growingStore) ScrubSegment(_ int, after uint32, maxShare float64) (blobstore.ScrubResult, error) {
+	const share = 0.001
+	if maxShare < share {
+		return blobstore.ScrubResult{Cursor: after}, nil
+	}
+	if after == 0 {
+		store.cycleCount.Add(1)
+	}
+	return blobstore.ScrubResult{Cursor: after + 1, Share: share}, nil
+}
+
+func TestScrubReturnsToOldSegmentsOfGrowingLogAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, intervalCount, restartsPerInterval = 24 * time.Hour, 4, 3
+		store := &growingStore{Store: memorystore.New(memorystore.Options{})}
+		for range intervalCount * restartsPerInterval {
+			repairer := &Repairer{
+				Options:       Options{Local: &localstore.Store{Options: localstore.Options{Blobs: store}}, ScrubInterval: interval},
+				scrubbedCount: prometheus.NewCounter(prometheus.CounterOpts{}),
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), interval/restartsPerInterval)
+			repairer.runScrub(ctx)
+			cancel()
+		}
+		if cycleCount := store.cycleCount.Load(); cycleCount <= intervalCount {
+			t.Errorf("cycleCount=%d have begun in intervalCount=%d, expected more", cycleCount, intervalCount)
+		}
+	})
 }
