@@ -161,11 +161,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Tests that release 0.5.0 had loosened](restored-tests.md)
 - [Testing faults that stay](lasting-faults.md)
 - [An independent check of the rewritten data path](independent-check-of-rewrite.md)
-<<<<<<< Updated upstream
 - [An independent check of disk identity and joining](independent-check-of-identity.md)
-=======
 - [An independent check of heads, play URLs, hedges and repair](independent-check-of-heads-and-play-urls.md)
->>>>>>> Stashed changes
 
 ## Runs
 
