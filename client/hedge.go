@@ -22,9 +22,9 @@ func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt,
 	c, results := f.client, make(chan attemptResult, 2)
 	// A proxy that has relayed an interim response can no longer repeat a refused read in another region.
 	wasRefused := f.retryAfterCount > 0
-	startAttempt := func(index int, isTimed bool) *attempt {
+	startAttempt := func(index int) *attempt {
 		started, r := c.newAttempt(ctx, f.set.endpoints[index]), f.addressRequest(r, index)
-		r.isTimed = isTimed && !wasRefused
+		r.isTimed = !wasRefused
 		go func() {
 			opened, err := started.openResponse(r)
 			results <- attemptResult{opened, err, index}
@@ -32,7 +32,7 @@ func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt,
 		return started
 	}
 	watch, delay := f.set.StartWatch(f.index, c.options.HedgeDelay, c.getElapsed())
-	first := startAttempt(f.index, watch.IsTimed)
+	first := startAttempt(f.index)
 	hedgeIndex := latency.NoIndex
 	for hedgeIndex == latency.NoIndex {
 		select {
@@ -43,7 +43,7 @@ func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt,
 		}
 	}
 	f.hasHedged, r.isDuplicate = true, watch.IsDuplicate(c.getElapsed())
-	hedge := startAttempt(hedgeIndex, true)
+	hedge := startAttempt(hedgeIndex)
 
 	result := <-results
 	if result.err != nil && isRetryable(result.err) {

@@ -13,10 +13,6 @@ const (
 	maxSilenceDelay = time.Second
 	// interimMargin, plus the typical latency, is the time after which a working source sends an interim response.
 	interimMargin = 4 * time.Millisecond
-	// A source with busyOpenCount open requests gets one timed request per timingInterval. The responses to the others show
-	// that it works, so they need no interim responses. And its samples would come in batches, which are not independent.
-	busyOpenCount  = 4
-	timingInterval = 5 * time.Millisecond
 	// lostHedgeUseCount is the charge for a hedge that did not answer first.
 	lostHedgeUseCount = 10
 	// A check that is late by more than 1/maxLagDivisor of the wait shows that the caller itself was stalled.
@@ -50,9 +46,6 @@ func (model *Model) GetInterimDelay() time.Duration {
 
 // Watch decides when one request is hedged. Unlike the other types, it is not safe for concurrent use.
 type Watch struct {
-	// IsTimed says that the request must ask for an interim response, and be passed to RecordRequest and RecordLatency.
-	IsTimed bool
-
 	choice        Choice
 	index         int
 	fixedDelay    time.Duration
@@ -63,16 +56,12 @@ type Watch struct {
 // StartWatch takes a request to the source at index, and returns the time until the first call of CheckHedge. If fixedDelay
 // is positive, the request is hedged at that age, whatever its source does.
 func (choice Choice) StartWatch(index int, fixedDelay, now time.Duration) (watch Watch, delay time.Duration) {
-	source := choice.Sources[index]
-	model := source.model
+	model := choice.Sources[index].model
 	for cause := range model.hedgeBudgets {
 		model.hedgeBudgets[cause].RecordRequest(hedgeLimits[cause], now)
 	}
 	model.probeBudget.RecordRequest(silenceLimit, now)
 	watch = Watch{choice: choice, index: index, fixedDelay: fixedDelay, sentAt: now}
-	if watch.IsTimed = source.timedAt.getAge(now, never) >= timingInterval || source.openCount.Load() < busyOpenCount; watch.IsTimed {
-		source.timedAt.setTime(now)
-	}
 	delay = cmp.Or(fixedDelay, model.getSilenceDelay())
 	watch.dueAt = now + delay
 	return watch, delay
@@ -123,20 +112,16 @@ func (watch *Watch) CheckHedge(isProcessing bool, now time.Duration) (hedgeIndex
 
 // measureSilence returns the time for which the source has owed a response.
 func (watch *Watch) measureSilence(isProcessing bool, silenceDelay, now time.Duration) time.Duration {
-	source, silence := watch.choice.Sources[watch.index], now-watch.sentAt
-	hasInterimResponses := source.model.hasInterimResponses.Load()
+	source := watch.choice.Sources[watch.index]
 	switch {
 	case watch.fixedDelay > 0:
 		return 0
-	case !watch.IsTimed:
-		silence = min(silence, source.respondedAt.getAge(now, never))
-	case isProcessing || !hasInterimResponses:
-		silence = source.GetSilence(now) // Other requests show whether it has stopped since.
+	case !source.model.hasInterimResponses.Load():
+		return source.probeSilence(silenceDelay, now)
+	case isProcessing:
+		return source.GetSilence(now) // Other requests show whether it has stopped since.
 	}
-	if hasInterimResponses {
-		return silence
-	}
-	return source.probeSilence(silence, silenceDelay, now)
+	return now - watch.sentAt
 }
 
 // shareLag returns the longest lag of the checks of the last period. A check can be on time just after a stall that others have seen.
@@ -150,7 +135,8 @@ func (model *Model) shareLag(lag, period, now time.Duration) time.Duration {
 }
 
 // probeSilence replaces interim responses. It returns the age of the source's unanswered probe, and starts one after silenceDelay.
-func (source *Source) probeSilence(silence, silenceDelay, now time.Duration) time.Duration {
+func (source *Source) probeSilence(silenceDelay, now time.Duration) time.Duration {
+	silence := source.GetSilence(now)
 	if probeAge := source.probedAt.getAge(now, never); probeAge <= silence {
 		return probeAge
 	}

@@ -220,30 +220,10 @@ func TestChecksAfterAStallOfTheCallerSendNoHedge(t *testing.T) {
 	}
 }
 
-func TestBusySourceGetsFewTimedRequests(t *testing.T) {
-	choice, timedCount := newSeparateChoice(2), 0
-	source := choice.Sources[0]
-	source.AddOpenRequests(busyOpenCount)
-	var watch Watch
-	const now = time.Second - 100*time.Microsecond
-	for sentAt := time.Duration(0); sentAt <= now; sentAt += 100 * time.Microsecond {
-		if watch, _ = choice.StartWatch(0, 0, sentAt); watch.IsTimed {
-			timedCount++
-		}
-	}
-	source.RecordResponse(now + lateLimit)
-	firstIndex, delay := watch.CheckHedge(false, now+lateLimit)
-	secondIndex, _ := watch.CheckHedge(false, now+lateLimit+delay)
-	if timedCount != int(time.Second/timingInterval) || firstIndex != NoIndex || secondIndex != 1 || delay != lateLimit {
-		t.Errorf("timedCount=%d firstIndex=%d secondIndex=%d delay=%s, expected a hedge only once the source is quiet", timedCount, firstIndex, secondIndex, delay)
-	}
-}
-
-func TestNoiseMovesNoTurn(t *testing.T) {
+func TestSourceAboveTheLoadBoundLosesItsTurns(t *testing.T) {
 	choice := newSeparateChoice(3)
 	choice.Sources[0].AddOpenRequests(100)
-	choice.Sources[1].RecordRequest(0)
-	if counts := countSelections(choice, NoIndex, 300, lateLimit-1); !slices.Equal(counts, []int{100, 100, 100}) {
+	if counts := countSelections(choice, NoIndex, 300, 0); !slices.Equal(counts, []int{0, 150, 150}) {
 		t.Errorf("counts=%v", counts)
 	}
 }

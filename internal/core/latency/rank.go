@@ -19,10 +19,9 @@ const (
 )
 
 // computeCost returns 0 for every source within slowLimit, so that noise does not move load between healthy sources.
-// A short silence is noise too, and so is the load of a source that only gets its turn.
-func (source *Source) computeCost(isPreferred bool, slowLimit, now time.Duration) time.Duration {
+func (source *Source) computeCost(slowLimit, now time.Duration) time.Duration {
 	source.ProbeIfSilent(now)
-	mean, silence := source.getMean(slowLimit, now), source.getLongestSilence(now)
+	prediction, silence := source.predictLatency(slowLimit, now), source.getLongestSilence(now)
 	failureAge := min(source.failedAt.getAge(now, never), AvoidancePeriod) // If all have failed, each gets its turn.
 	switch {
 	case silence >= AvoidancePeriod:
@@ -30,16 +29,16 @@ func (source *Source) computeCost(isPreferred bool, slowLimit, now time.Duration
 	case failureAge < AvoidancePeriod:
 		return failurePenalty - failureAge
 	case silence >= source.model.getLateLimit():
-		return silencePenalty + max(mean, silence)
-	case mean > slowLimit || isPreferred && source.isAboveLoadBound():
-		return mean
+		return silencePenalty + prediction
+	case prediction > slowLimit || source.isAboveLoadBound():
+		return prediction
 	}
 	return 0
 }
 
 // IsHealthy reports whether the source is neither slow, silent, failed nor above the load bound.
 func (source *Source) IsHealthy(now time.Duration) bool {
-	return source.computeCost(true, source.model.getSlowLimit(), now) == 0
+	return source.computeCost(source.model.getSlowLimit(), now) == 0
 }
 
 // Rank sorts items, which are in the caller's order of preference. The healthy ones keep that order. The slow ones follow by
@@ -47,7 +46,7 @@ func (source *Source) IsHealthy(now time.Duration) bool {
 func Rank[Item any](items []Item, getSource func(Item) *Source, now time.Duration) {
 	computeCost := func(item Item) time.Duration {
 		source := getSource(item)
-		return source.computeCost(true, source.model.getSlowLimit(), now)
+		return source.computeCost(source.model.getSlowLimit(), now)
 	}
 	slices.SortStableFunc(items, func(left, right Item) int { return cmp.Compare(computeCost(left), computeCost(right)) })
 }
@@ -76,7 +75,7 @@ func (choice Choice) Select(excludedIndex int, now time.Duration) int {
 			return false
 		}
 		source := choice.Sources[index]
-		cost := source.computeCost(slices.Contains(choice.Preferred, index), slowLimit, now)
+		cost := source.computeCost(slowLimit, now)
 		if excludedIndex != NoIndex && source.machine == choice.Sources[excludedIndex].machine {
 			cost += sameMachinePenalty
 		}

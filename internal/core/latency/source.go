@@ -15,7 +15,7 @@ const (
 	// halfLife is that of a mean without new samples, so a source that nobody asks is tried again.
 	halfLife = 2 * time.Second
 	// The weight of a sample grows with the time since the previous one, within these limits.
-	minSampleWeight, maxSampleWeight = 1.0 / 16, 1.0 / 3
+	minSampleWeight, maxSampleWeight = 1.0 / 8, 1.0 / 3
 	// A sample counts as at most maxSampleFactor times the mean or the slow limit, so one outlier hardly makes a source slow.
 	maxSampleFactor = 3
 	// A request that a silent source has lost to its hedge raises the mean to lossFactor times its age, and less in proportion if
@@ -57,12 +57,13 @@ func (machine *Machine) addLoss(age time.Duration) {
 	machine.meanNanoseconds.Store(min(max(machine.meanNanoseconds.Load(), int64(penalty)), int64(maxSample)))
 }
 
-// getMean returns at least floor.
-func (machine *Machine) getMean(floor, now time.Duration) time.Duration {
-	if mean := time.Duration(machine.meanNanoseconds.Load()); mean > floor {
-		return max(floor, time.Duration(float64(mean)*machine.computeDecay(now)))
+// predictLatency returns at least floor.
+func (machine *Machine) predictLatency(floor, now time.Duration) time.Duration {
+	prediction := max(floor, machine.silentSince.getAge(now, 0))
+	if mean := time.Duration(machine.meanNanoseconds.Load()); mean > prediction {
+		prediction = max(prediction, time.Duration(float64(mean)*machine.computeDecay(now)))
 	}
-	return floor
+	return prediction
 }
 
 // Source is one process that can answer requests.
@@ -72,8 +73,8 @@ type Source struct {
 	machine *Machine // own, unless it is shared
 	probe   func()
 
-	openCount                                atomic.Int64
-	respondedAt, failedAt, probedAt, timedAt instant
+	openCount                       atomic.Int64
+	respondedAt, failedAt, probedAt instant
 }
 
 // NewSource adds a source to the model. machine is nil unless other sources share it.
@@ -173,12 +174,15 @@ func (source *Source) GetSilence(now time.Duration) time.Duration {
 
 // PredictLatency returns the largest of the typical latency, and of the decayed mean and the silence of the source and of its machine.
 func (source *Source) PredictLatency(now time.Duration) time.Duration {
-	return max(source.getMean(source.model.GetTypicalLatency(), now), source.getLongestSilence(now))
+	return source.predictLatency(source.model.GetTypicalLatency(), now)
 }
 
-// getMean includes the mean of the source's machine, and returns at least floor.
-func (source *Source) getMean(floor, now time.Duration) time.Duration {
-	return source.machine.getMean(source.own.getMean(floor, now), now)
+func (source *Source) predictLatency(floor, now time.Duration) time.Duration {
+	prediction := source.own.predictLatency(floor, now)
+	if source.machine != &source.own {
+		prediction = source.machine.predictLatency(prediction, now)
+	}
+	return prediction
 }
 
 // getLongestSilence includes the silence of the source's machine.

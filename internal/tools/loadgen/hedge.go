@@ -64,7 +64,7 @@ func (o *operation) checkHedge() {
 	route := o.route
 	hedge := attempt{
 		endpoint: route.endpoints[hedgeIndex], isHedge: true, redirectTarget: o.redirectTarget, sentAt: now,
-		isTimed: o.canBeTimed(), isDuplicate: o.canBeTimed() && o.watch.IsDuplicate(now),
+		isDuplicate: o.isTimed() && o.watch.IsDuplicate(now),
 	}
 	o.runningCount, o.isHedged, o.hasHeader = 2, true, false
 	o.mutex.Unlock()
@@ -99,7 +99,7 @@ func (o *operation) recordInterim(a *attempt) {
 // recordHeader takes the header of a final response. It returns errHedgeLost if the attempt should not read its body.
 func (o *operation) recordHeader(a *attempt, isSuccess bool) error {
 	now := o.client.getElapsed()
-	if a.isAnswered || !a.isTimed {
+	if a.isAnswered || !o.isTimed() {
 		a.endpoint.source.RecordResponse(now)
 	} else {
 		a.endpoint.source.RecordLatency(now-a.sentAt, now)

@@ -53,7 +53,7 @@ type attempt struct {
 	isHedge, isDuplicate bool
 	redirectTarget       string // the path and the query of a redirect's location, or empty
 	sentAt, interimDelay time.Duration
-	isTimed, isAnswered  bool
+	isAnswered           bool
 }
 
 // execute returns when the original request ends. A hedge may have called onDone earlier or may do so later.
@@ -67,7 +67,6 @@ func (o *operation) execute() (isReusable bool) {
 	o.mutex.Lock()
 	o.runningCount = 1
 	delay := o.startWatchLocked(route, index, now)
-	first := attempt{endpoint: route.endpoints[index], sentAt: now, isTimed: o.watch.IsTimed}
 	isWatched := o.canHedge && len(route.endpoints) > 1
 	if isWatched && o.watchdog == nil {
 		o.watchdog = time.AfterFunc(delay, o.checkHedge)
@@ -75,13 +74,14 @@ func (o *operation) execute() (isReusable bool) {
 		o.watchdog.Reset(delay)
 	}
 	o.mutex.Unlock()
-	o.sendWithFailover(route, first)
+	o.sendWithFailover(route, attempt{endpoint: route.endpoints[index], sentAt: now})
 	o.mutex.Lock() // checkHedge resets the watchdog before it unlocks.
 	defer o.mutex.Unlock()
 	return !isWatched || o.watchdog.Stop()
 }
 
-func (o *operation) canBeTimed() bool { return !o.isUpload && !o.client.isPlain }
+// isTimed reports whether the attempts are samples of their endpoints' latency.
+func (o *operation) isTimed() bool { return !o.isUpload && !o.client.isPlain }
 
 func (o *operation) findRoute() route {
 	if o.play != nil && o.play.route.endpoints != nil {
@@ -116,11 +116,11 @@ func (o *operation) sendWithFailover(route route, a attempt) {
 			o.endAttempts(id, err)
 			return
 		}
-		a.endpoint, a.sentAt, a.isTimed, a.interimDelay, a.isAnswered = route.endpoints[index], now, o.canBeTimed(), 0, false
+		a.endpoint, a.sentAt, a.isAnswered = route.endpoints[index], now, false
 		o.mutex.Lock()
 		if !a.isHedge && !o.isHedged {
 			o.startWatchLocked(route, index, now)
-			o.redirectTarget, a.isTimed = a.redirectTarget, o.watch.IsTimed
+			o.redirectTarget = a.redirectTarget
 		}
 		isDone := o.isDone
 		o.mutex.Unlock()
@@ -150,7 +150,7 @@ func (o *operation) sendOnce(a *attempt) (id videoid.ID, err error) {
 	}
 	e.source.AddOpenRequests(1)
 	defer e.source.AddOpenRequests(-1)
-	if a.isTimed {
+	if o.isTimed() {
 		a.interimDelay = o.region.model.GetInterimDelay()
 		e.source.RecordRequest(a.sentAt)
 	}
