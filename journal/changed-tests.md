@@ -84,7 +84,7 @@ The author of [those](disk-identity.md) [changes](joining.md) wrote this section
 | The simulation's tests of new groups on unstarted nodes | They build the map that release 0.6.0 plans |
 | `TestChangesMoveLittleAndEndBalanced` | **Looser** for a removal and an addition in one change, which now move twice as many slots. Each half keeps the bound |
 | `TestNodesThatStartInSequenceShareExistingVideos` | Now `TestAddedNodesShareExistingVideos`, with the same bounds. Nodes that bring groups join together in it |
-| `TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust`, `TestNodesThatGetGroupsInALaterChangeAreRegistered`, the guard "empty disks claim nothing before it" | Deleted with their subjects |
+| `TestNodesThatGetGroupsInALaterChangeAreRegistered`, the guard "empty disks claim nothing before it" | Deleted with their subjects |
 | The other tests of withheld moves in `placement` | Rewritten for joining |
 | `TestCopiedDirectories` | It starts the controllers, because a copy needs a commit |
 | `TestCandidateThatIsReplacedDuringARoundDoesNotCount` | It stops the controllers, because their commit hid the guard |

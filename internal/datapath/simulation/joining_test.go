@@ -119,3 +119,36 @@ func TestUnstartedReplacementOfFailedNodeUsesNoFaultBudget(t *testing.T) {
 		}
 	})
 }
+
+// Only release 0.6.0 gives groups to a joining node.
+func TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust(t *testing.T) {
+	t.Parallel()
+	settings := getUnfinalizedSettings()
+	settings.machinesPerRegion, settings.groupCount = 3, 4
+	runSimulation(t, settings, func(cluster *cluster) {
+		cluster.addNodesWithGroups(1, true)
+		time.Sleep(5 * time.Second)
+		gateway, next := cluster.listRegionNodes(1)[0], cluster.getMap().Clone()
+		hasJoiningHolder := func(group clustermap.Group) bool {
+			return slices.ContainsFunc(group.Slots, func(slot clustermap.Slot) bool { return next.Nodes[slot.Node].IsJoining })
+		}
+		for seed := range uint64(30) {
+			subject, err := cluster.uploadVideo(gateway, seed+1, smallVideoBytes)
+			cluster.requireSuccess(err)
+			if group := subject.id.GetGroup(); hasJoiningHolder(next.Groups[group]) {
+				cluster.fail(nil, "an upload has entered group=%d, which has a joining holder", group)
+			}
+		}
+		next = cluster.getMap().Clone()
+		next.Epoch++
+		for index, group := range next.Groups {
+			if !hasJoiningHolder(group) {
+				next.Groups[index].UploadWeight = 0
+			}
+		}
+		cluster.withLock(func() { cluster.publishMapLocked(next) })
+		time.Sleep(5 * time.Second)
+		_, err := cluster.uploadVideo(gateway, 100, smallVideoBytes)
+		cluster.requireSuccess(err)
+	})
+}

@@ -85,12 +85,14 @@ func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.F
 }
 
 // sampleGroup returns a group that is usable without the nodes of avoided and those that were full within maxFullAge,
-// or else the last group sampled. A group with a backlog of aborts is not usable.
+// or else the last group sampled. A group with a backlog of aborts is not usable. One that release 0.6.0 gave to a joining
+// node is the last choice, because that node counts as a failed machine.
 func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.Failures) (sampled destination) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
 	view := sampler.network.GetView()
 	gateway, hasAbortBacklog := view.Self, false
+	var fallback destination
 	for sampleCount := 0; sampled.targets == 0 && sampleCount < maxSampleCount; sampleCount++ {
 		if sampleCount == cellSampleCount {
 			gateway = clustermap.NoNode
@@ -98,14 +100,25 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 		sampled = selectDestination(view, view.SampleUploadGroup(gateway, sampler.random), func(node clustermap.NodeIndex) bool {
 			fullAt, wasFull := sampler.fullAt[node]
 			_, isAvoided := avoided[node]
-			return isAvoided || wasFull && time.Since(fullAt) < maxFullAge
+			return isAvoided || view.Nodes[node].IsJoining || wasFull && time.Since(fullAt) < maxFullAge
 		})
 		if sampled.targets != 0 && sampler.aborts.hasBacklog(sampled.group) {
 			sampled.targets, hasAbortBacklog = 0, true
 		}
+		if sampled.targets != 0 && hasJoiningHolder(view.Map, sampled.group) {
+			fallback = sampled
+			sampled.targets = 0
+		}
+	}
+	if sampled.targets == 0 && fallback.targets != 0 {
+		sampled = fallback
 	}
 	sampled.hasAbortBacklog = hasAbortBacklog
 	return sampled
+}
+
+func hasJoiningHolder(clusterMap *clustermap.Map, group uint32) bool {
+	return slices.ContainsFunc(clusterMap.Groups[group].Slots, func(slot clustermap.Slot) bool { return clusterMap.Nodes[slot.Node].IsJoining })
 }
 
 // hasFullTarget reports whether a target of drawn had no room or no working disk within fullNodeRetention.

@@ -83,5 +83,10 @@ func listIdentityGuards() []guard {
 			"bool { return m.isJoining }", "bool { return false }",
 			"TestNewGroupsServeOnceTheirNodesJoinWhileOneNeverStarts",
 		},
+		{
+			"joining: uploads avoid the groups that release 0.6.0 gave it", "internal/datapath/upload/groups.go",
+			"sampled.targets != 0 && hasJoiningHolder(view.Map, sampled.group)", "false",
+			"TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust",
+		},
 	}
 }
