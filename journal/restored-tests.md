@@ -77,7 +77,7 @@ The unselected videos remain as a second case, which first ran only with seed 1,
 
 | Test | What it had lost | Now |
 | --- | --- | --- |
-| `TestStalledHolderCostsReadsLittle` | Its unselected videos ran with one seed | They run with every seed. The 300 ms always apply, and the last read's 130 ms if two large reads have asked the holder. It passed 90 of 90 seeds |
+| `TestStalledHolderCostsReadsLittle` | Its unselected videos ran with one seed | They run with every seed. The 300 ms always apply, and the last read's 130 ms if two large reads have asked the holder. It passed 90 of 90 seeds. A review found that this allowed 300 ms at the default seed, so the case of seed 1 stays too, with its unconditional 130 ms |
 | `TestRebuiltDatabaseFreesAFullStore` | A second round of collection let it pass if the first always failed | One round must leave one extent. It passed 67 of 67 seeds, and seed 726250721 |
 
 A first version counted every call to the stalled holder, and failed 6 of 42 seeds, which CI now runs. In those traced, up to three small reads and one large one were late, and the next read still asked the holder.

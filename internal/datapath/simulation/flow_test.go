@@ -125,13 +125,23 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 	for _, selectsVideos := range []bool{true, false} {
 		t.Run(fmt.Sprint("selectsVideos=", selectsVideos), func(t *testing.T) {
 			for _, slot := range []int{0, 3, 5, 10} {
-				simulateWideStripe(t, func(cluster *cluster) { cluster.checkReadsWithStalledHolder(slot, selectsVideos) })
+				simulateWideStripe(t, func(cluster *cluster) { cluster.checkReadsWithStalledHolder(slot, selectsVideos, selectsVideos) })
 			}
 		})
 	}
+	// This case has one schedule, which neither -seed nor -skip-ready-wait changes, and in which the holder is skipped.
+	t.Run("seed=1", func(t *testing.T) {
+		for _, slot := range []int{0, 3, 5, 10} {
+			runSimulationWithSeed(t, 1, getWideStripeSettings(), func(cluster *cluster) {
+				cluster.waitUntilReady()
+				cluster.checkReadsWithStalledHolder(slot, false, true)
+			})
+		}
+	})
 }
 
-func (cluster *cluster) checkReadsWithStalledHolder(slot int, selectsVideos bool) {
+// checkReadsWithStalledHolder requires the last read to skip the holder if mustSkip is set, or if enough reads were late.
+func (cluster *cluster) checkReadsWithStalledHolder(slot int, selectsVideos, mustSkip bool) {
 	gateway, stalled := cluster.getSpareNode(0), cluster.getHolder(slot)
 	hot, colds := cluster.prepareLatencyEstimates(gateway, stalled, selectsVideos)
 	var stalledCount atomic.Int64
@@ -153,7 +163,7 @@ func (cluster *cluster) checkReadsWithStalledHolder(slot int, selectsVideos bool
 	}
 	// After two late large reads the resolver no longer counts on the holder. Fewer unselected ones may have asked a remote holder.
 	lastLimit := 130 * time.Millisecond
-	if !selectsVideos && stalled.region != gateway.region && lateLargeCount < 2 {
+	if !mustSkip && stalled.region != gateway.region && lateLargeCount < 2 {
 		lastLimit = 300 * time.Millisecond
 	}
 	for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, lastLimit} {
