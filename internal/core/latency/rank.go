@@ -23,12 +23,15 @@ func (source *Source) computeCost(slowLimit, now time.Duration) time.Duration {
 	source.ProbeIfSilent(now)
 	prediction, silence := source.predictLatency(slowLimit, now), source.getLongestSilence(now)
 	failureAge := min(source.failedAt.getAge(now, never), AvoidancePeriod) // If all have failed, each gets its turn.
+	isSilent := silence >= source.model.getLateLimit()
 	switch {
 	case silence >= AvoidancePeriod:
 		return hangPenalty - failureAge
+	case failureAge < AvoidancePeriod && isSilent: // If all have failed, the oldest failure must not attract every request to a hung source.
+		return failurePenalty + silencePenalty - failureAge
 	case failureAge < AvoidancePeriod:
 		return failurePenalty - failureAge
-	case silence >= source.model.getLateLimit():
+	case isSilent:
 		return silencePenalty + prediction
 	case prediction > slowLimit || source.isAboveLoadBound():
 		return prediction
