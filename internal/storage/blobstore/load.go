@@ -14,8 +14,7 @@ import (
 // maxLoadGapBytes is the distance up to which a hard disk reads the bytes between two ranges sooner than it seeks.
 const maxLoadGapBytes = 1 << 20
 
-// CompareLogOrder orders videos by group, bucket and upload time. Neighbors in that order are usually on one volume, and
-// adjacent once its log is ordered (ordering.go).
+// CompareLogOrder orders videos by group, bucket and upload time. Neighbors in that order are usually on one volume.
 func CompareLogOrder(left, right videoid.ID) int {
 	return cmp.Or(cmp.Compare(left.GetGroup(), right.GetGroup()), cmp.Compare(left.GetBucket(), right.GetBucket()),
 		left.GetCreatedAt().Compare(right.GetCreatedAt()), bytes.Compare(left[:], right[:]))

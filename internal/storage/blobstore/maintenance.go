@@ -142,9 +142,6 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 		err = errors.Join(err, volume.restoreBallast())
 	}
 	err = errors.Join(err, loadErr, store.returnOverflow(volume))
-	if err == nil && !isShortOfSpace {
-		err = store.orderLogIfDue(volume)
-	}
 	if isIdle {
 		timer.lastCommitCount = store.volumes.Load().countCommits() // Compaction's own commits do not end idleness.
 	}

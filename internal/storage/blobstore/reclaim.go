@@ -180,8 +180,6 @@ type segmentCompaction struct {
 	volume       *volume
 	number       uint32
 	isRelocation bool // see operation
-	// otherSegments are emptied together with number.
-	otherSegments map[uint32]bool
 
 	stepIDs     []videoid.ID
 	stepBytes   int64
@@ -249,11 +247,6 @@ func (compaction *segmentCompaction) addToStep(id videoid.ID, recordBytes int64)
 func (compaction *segmentCompaction) moveStep() error {
 	ids := sortUniqueIDs(compaction.stepIDs)
 	compaction.stepIDs, compaction.stepBytes = nil, 0
-	return compaction.moveVideos(ids)
-}
-
-// moveVideos appends the records in the order of ids, which are distinct.
-func (compaction *segmentCompaction) moveVideos(ids []videoid.ID) error {
 	var lostKeys []Key
 	err := compaction.store.mutateVideos(ids, func(mutation *mutation) error {
 		if err := compaction.volume.checkHealthy(); err != nil {
@@ -284,7 +277,7 @@ func (compaction *segmentCompaction) moveVideos(ids []videoid.ID) error {
 func (compaction *segmentCompaction) queueMoves(mutation *mutation, volumeIndex int) error {
 	for _, video := range mutation.videos {
 		for _, record := range video.entries[volumeIndex] {
-			if record.Segment != compaction.number && !compaction.otherSegments[record.Segment] {
+			if record.Segment != compaction.number {
 				continue
 			}
 			if err := mutation.queueCopy(video, volumeIndex, volumeIndex, record); errors.Is(err, ErrCorrupt) {
