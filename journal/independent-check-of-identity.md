@@ -1,7 +1,7 @@
 # An independent check of disk identity and joining
 
 The author of this entry wrote neither [disk identity](disk-identity.md) nor [joining](joining.md). It read the code behind each promise of
-`docs/membership.md` and `docs/guarantees.md`, and aimed a fault at each doubt. Each run had 9 to 13 node processes and 3 controllers on one busy machine, at
+`docs/membership.md` and `docs/guarantees.md`, and aimed a fault at each doubt. Each run had about 9 to 15 node processes and 3 controllers on one busy machine, at
 stripe width 3. For outdated DNS, each process had its own hosts file. Each scenario ran once or twice per commit, on commits from `6f7fbe70` to `545c883e`,
 and again on the fix, `2d360473`.
 
@@ -28,8 +28,9 @@ Before a commit, a region that still resolves the former process reports `fault_
 | Deletes beside an uncommitted replacement and its running or paused former process, and then `recover` | No deleted video served, and the budget became whole |
 | Joining nodes that are wiped, drained, removed or started late; `rebuild-region` beside unstarted nodes (before the fix only) | Healthy, with every video readable |
 | An old copy of one node, with up to a region down (before the fix only) | One commit each |
+| A recorded history on `79e9ba55`: 150 s of wipes, kills, pauses, cuts and membership changes, from 12 nodes | No violation in 1,891 acknowledged uploads, 1,075 deletes and 21,824 checked reads, except of the checker's outdated rule for `Cache-Control` |
 
-Not run: several cells, widths above 3, block-level clones, full disks, skewed clocks, systemd, Kubernetes, and a history under random faults.
+Not run: several cells, widths above 3, block-level clones, full disks, skewed clocks, systemd and Kubernetes.
 
 ## Changed tests
 
