@@ -36,7 +36,7 @@ Not run: several cells, widths above 3, block-level clones, full disks, skewed c
 
 The tests that `0a77af24` to `aa5dc75b` changed are as strict as before, and the deleted ones lost their subjects. Those of identity and joining had three gaps:
 
-- Two conditions had lost their own test or guard. One has both again, and its mutant fails. The other is deleted, so by reading, uploads may now enter a group
-  that release 0.6.0 gave to an unstarted node. A first attempt to remove them with `go test -overlay` proved nothing, because the simulation restarts with its own overlay. Use `mutate`.
+- Two conditions had lost their own test or guard, and have both again. An attempt to remove them with `go test -overlay` proved nothing,
+  because the simulation restarts with its own overlay. Use `mutate`.
 - The simulation restarted every superseded node, so no seed could fail on a wrong supersession. It now fails unless that node ran on a snapshot.
 - `TestChangesMoveLittleAndEndBalanced` [is looser](changed-tests.md): a removal and an addition in one change move up to twice the necessary slots.
