@@ -70,6 +70,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Proxies for a region of 800 nodes](proxies-at-scale.md)
 - [nginx runs in front of HAProxy](nginx-in-front-of-haproxy.md)
 - [Slow peers, timeouts and versions](slow-peers.md)
+- [One model of latency, and the client's use of it](latency-model.md)
 - [Wake-ups, connections and the cost of a call](wake-ups.md)
 
 ## Coding, placement and tiering
