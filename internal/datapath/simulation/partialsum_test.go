@@ -72,7 +72,7 @@ func TestRepairDoesNotSpreadWrongFragment(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
 		cluster.repairFirstFragment(func(subject *video) {
-			slot := cluster.width - 1
+			const slot = 2 // A source of the sums, which leave out one holder of its region.
 			local := cluster.getLocalStore(slot)
 			payload, err := local.ReadFragment(subject.id, slot)
 			cluster.requireSuccess(err)
