@@ -77,3 +77,8 @@ A cache hit runs no new instruction: a superseded process closes its cache, as a
 - Before the finalization, addresses decide as in release 0.6.0, with its three faults. If two sets of disks of one node run at the finalization and neither was a replacement under this release, the first heartbeat wins.
 - Once the minimum format version is 4, delete `transport/peer/verification.go`, `deletion/refusal.go` with `freshness`'s refusals, the nodes in `membership`'s `samplePeers`, and `transport/rpc/expiry.go`.
   They run only for a node without an identity. Deleting them earlier would make a rolling upgrade lose videos that release 0.6.0 keeps.
+
+## A fault in the second fix
+
+`TestFormerProcessIsRefusedWhileItsReplacementIsStopped` then failed in one run of two. A process that was paused during its move learned its new address while its last heartbeat, from before the pause, still counted as accepted.
+That confirmed the new address, so the controllers' refusals never fenced it. Now only a call after the move confirms an address. `TestHeartbeatBeforeAMoveConfirmsNoNewAddress` fails without that.

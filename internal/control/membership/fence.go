@@ -138,11 +138,12 @@ func (a *Agent) UpdateFence(ctx context.Context, transport FenceTransport) (isOw
 		fence.confirmedAddress = fence.checkedAddress
 	}
 	// The controllers' failed dials say nothing against a process with an identity that has not moved: their own DNS may be down.
-	needsSuccessor := a.GetMap().Nodes[a.index].HasIdentity() && fence.confirmedAddress == fence.checkedAddress
+	hasMoved := fence.confirmedAddress != fence.checkedAddress
+	needsSuccessor := a.GetMap().Nodes[a.index].HasIdentity() && !hasMoved
 	result := admissionUnknown
-	if fence.isHeartbeatAccepted.Load() {
+	if fence.isHeartbeatAccepted.Load() && !hasMoved { // The last heartbeat may precede the move.
 		result = admissionGranted
-	} else if refuser != nil || a.CheckFence() != nil || !fence.refusedSince.IsZero() {
+	} else if hasMoved || refuser != nil || a.CheckFence() != nil || !fence.refusedSince.IsZero() {
 		result = a.fetchAdmission(ctx, transport, refuser, needsSuccessor)
 	}
 	if result == admissionGranted {

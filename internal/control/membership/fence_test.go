@@ -1,8 +1,14 @@
 package membership
 
 import (
+	"context"
+	"errors"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
 func TestOnlyLastingTimeoutsFenceAProcessThatHasNotMoved(t *testing.T) {
@@ -17,5 +23,36 @@ func TestOnlyLastingTimeoutsFenceAProcessThatHasNotMoved(t *testing.T) {
 	}
 	if fence.checkedAddress = "new:1"; fence.recordTimeout(startedAt.Add(101 * time.Second)) {
 		t.Error("a timeout at a changed address was taken for an overload")
+	}
+}
+
+// unlocatedTransport finds no process at the node's address.
+type unlocatedTransport struct{ functionCaller }
+
+func (unlocatedTransport) CheckOwnAddress(context.Context) (bool, error) {
+	return false, syscall.ECONNREFUSED
+}
+func (unlocatedTransport) SetFenced(bool)            {}
+func (unlocatedTransport) ExpireInboundConnections() {}
+
+func TestHeartbeatBeforeAMoveConfirmsNoNewAddress(t *testing.T) {
+	transport := unlocatedTransport{func(rpc.Request) rpc.Response { return rpc.Response{Err: rpc.ErrRefused} }}
+	for _, hasMoved := range []bool{false, true} {
+		current := membershiptest.CreateMap(t, 5).Clone()
+		for index := range current.Nodes {
+			current.Nodes[index].DiskID, current.Nodes[index].DiskEpoch = uint64(index+1), current.Epoch
+		}
+		agent := openAgent(t, current)
+		if hasMoved {
+			agent.fence.confirmedAddress = "former:1"
+		}
+		agent.fence.isHeartbeatAccepted.Store(true)
+		agent.UpdateFence(t.Context(), transport)
+		agent.fence.isHeartbeatAccepted.Store(false)
+		agent.HandleRefusal(current.Controllers[0].Name)
+		agent.UpdateFence(t.Context(), transport)
+		if err := agent.CheckFence(); errors.Is(err, ErrFenced) != hasMoved {
+			t.Errorf("hasMoved=%t err=%v", hasMoved, err)
+		}
 	}
 }
