@@ -100,7 +100,20 @@ These runs overloaded 30 nodes on 3 cores, with 37,000 or 39,000 reads/s for 12 
 | **Every request a sample, and budgets of 5% and 0.5%,** one run | 13 | 130 | 0.5%; 7% | 82 |
 
 Two further runs of the last row, and one of the plain client between them, are void: other work took the generator's cores, and it lagged by 2.5 s.
-The last row was chosen as the simpler of the two. **It has not been run at 132,000 reads/s.**
+The last row was chosen as the simpler of the two. It then ran at 132,000 reads/s on 8 cores of an idle machine, with a node killed, in alternation with 0.6.0:
+
+| Run | µs per read | Hot p99 | Cold p99 | Failed reads | CPU time that the host withheld |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 53.1 | 12.8 ms | 162 ms | None | 6 s |
+| `ad87f861` | 50.4 | 11.3 | 152 | None | 2 |
+| 0.6.0 | 50.6 | 11.5 | 152 | None | 2 |
+| `ad87f861` | 52.5 | Infinite in the last 20 s | Infinite | 2.6% of hot ones, and 21% of cold ones | 223 |
+| 0.6.0 | 51.8 | 18.2 | 205 | 0.08% of cold ones | 513 |
+| `ad87f861` | 52.1 | 12.3 | 160 | None | 2 |
+
+The cost is equal, and both hold their limits while the host withholds little. The withheld time covers a whole run with its setup, so it does not show whether the new client coped worse in the fourth.
+
+The S3 index's `TestStoreBypassesSeveralHungNodes` found one more fault: if every source had just failed, the oldest failure got all requests for 5 s, even while it hung. A silent source now ranks behind the other failed ones.
 
 ## Where the slowest cold reads wait
 

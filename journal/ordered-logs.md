@@ -7,7 +7,7 @@ and a source loads adjacent records with one seek. Nothing makes them adjacent y
 
 ## The prototype
 
-It has about 200 lines, in the store's maintenance.
+It is commit `8a717305`, and has about 200 lines, in the store's maintenance.
 
 1. **Survey.** Walk the locators in memory by group and bucket, and count each segment's runs of adjacent neighbors. A segment is unordered if its mean run is below 1.5 MiB. So nothing is persisted, and a crash loses only a round's progress.
 2. **Round.** Take the oldest unordered segments, with 8 MiB for each bucket of the volume: 7 GB with eight disks per node.
