@@ -39,3 +39,20 @@ For repeated bytes, a high-water mark per video failed: a scan skips forward bey
 A bitmap of 64 parts gives 3.00. It applies only to requests for the rest of a video, because the slices of concurrent viewers overlap. It has no viewer's identity, which a proxy hides anyway.
 
 Its limits: concurrent viewers who seek in one video through one gateway share a bitmap until the next start, and a proxy that downloads a whole response for nobody still counts as a view.
+
+## The longer read-ahead caused more hedges
+
+`TestThirtyNodes` failed once on a busy machine, with 0.4545 bytes between regions per cold byte against its limit of 0.45. Without hedges the ratio is 0.389.
+A log of every extra shard request showed the cause. A fast view now starts chunks 4 to 15 and 16 to 31 together, so 4.4 MB of local replies queue at the resolver.
+The last three of each range were late by 20 to 70 ms, and were replaced from another region, although no remote shard could have arrived yet.
+
+Eight clusters shared 32 cores, and each read four cold videos through each of eight nodes. Each row is one such run.
+
+| Build | Samples with hedges, of 64 | Highest ratio |
+| --- | --- | --- |
+| Release 0.6.0 | 14 | 0.453 |
+| With the new read-ahead | At least 22 | 0.529 |
+| A range of over 1 MiB waits one remote round trip for its local holders | 0 | 0.390 |
+
+The last is shipped. A holder that answers pings but not reads now delays such a range by up to one round trip instead of 20 ms. Starts, slices of 1 MiB and silent holders are treated as before.
+A first guess was that hedges start when the count of late replies falls back to three. Remembering that the count had been higher changed little: 5 of 40 samples still had extra bytes, against 6 of 40.

@@ -22,6 +22,9 @@ const (
 	// slowNeighborLimit delays the hedge of a slow local holder for a range of several chunks. One short pause makes a
 	// holder slow, and each hedge sends a shard of the range across regions.
 	slowNeighborLimit = 20 * time.Millisecond
+	// maxUrgentChunks is the longest range that a viewer usually waits for. Longer ones are read ahead, several at once, so
+	// their local replies queue behind each other.
+	maxUrgentChunks = 4
 	// maxQueueingDelay is the latency of a rebuild, beyond its round trips, that signals congestion. A rebuild crosses
 	// about six run queues and a hot read one or two, so hot reads are then waiting too.
 	maxQueueingDelay = 120 * time.Millisecond
@@ -147,6 +150,11 @@ func (machine *Machine) planGather() {
 	machine.deferSlowHolders(plan.sources[localCount:])
 	if chunkRange.Count > 1 {
 		plan.latencies[machine.region].slowNodeLimit = slowNeighborLimit
+	}
+	if chunkRange.Count > maxUrgentChunks && plan.requiredCount > machine.width {
+		// A local holder delays nothing until the remote shards can have arrived.
+		local, roundTrip := &plan.latencies[machine.region], plan.latencies[remoteRegions[0]].minimum
+		local.limit, local.slowNodeLimit = max(local.limit, roundTrip), max(local.slowNodeLimit, roundTrip)
 	}
 }
 
