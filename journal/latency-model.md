@@ -60,6 +60,17 @@ All runs shared a 32-core guest with builds and tests, at a load of 50 to 200 on
 
 Each row is one run, and the last three had different seeds. Choice and hedges were not measured apart. With 0.13% hedged, the choice must account for the p99.
 
+The final client (`f47e8617`) then alternated with 0.6.0 on a machine that ran nothing else, but whose host was busy. Every mix was steady.
+
+| Seed | Release | Hot p99, by window | Hedged: hot; cold | Cold p99 | µs per read | CPU time that the host withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.6.0 | 36 to 112 ms | | 393 ms | 139 | 139 s |
+| | Now | 7.2 to 9.7 | 0.05; 3.2% | 393 | 134 | 172 |
+| 2 | 0.6.0 | 52 to 1,442, and 1,749 failed requests | | 3,572 | 187 | 874 |
+| | Now | 7.4 to 10.0 | 0.06; 3.3% | 365 | 144 | 216 |
+| 3 | 0.6.0 | 37 to 47 | | 389 | 145 | 228 |
+| | Now | 7.2 to 18.4 | 0.08; 3.6% | 369 | 147 | 212 |
+
 The Go client read 20 hot videos beside that fault, in three alternating runs of 10 s:
 
 | Reads/s | Hot p99 of 0.6.0 | Of the first version | With the penalty for a lost race |
