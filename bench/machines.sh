@@ -16,6 +16,7 @@
 #   HOST=NAME                   this machine in DIRECTORY/hosts (default: its host name)
 #   STATE_DIRECTORY=PATH        its data, logs and libraries (default DIRECTORY/state)
 #   BINARY=PATH                 the coralreel binary (default: the one on PATH)
+#   SAMPLES=PATH                servers append the output of `phases record` to it while their nodes run; needs phases on PATH
 # The first generator serves the shared library and the start times to the others, with python3 on port 6999.
 set -euo pipefail
 if (($# < 2)); then
@@ -66,7 +67,7 @@ create_deployment() {
 }
 
 start_processes() {
-	local name flags
+	local name flags port nodes=()
 	shopt -s nullglob
 	for process in "$directory/deployment/controllers/$host-controller"* "$directory/deployment/nodes/$host-n"[0-9]*; do
 		name=${process##*/}
@@ -78,8 +79,14 @@ start_processes() {
 		echo $! >"$state/$name.pid"
 	done
 	for process in "$directory/deployment/nodes/$host-n"[0-9]*; do
-		fetch_url "http://$host:$((first_node_port + 3 * ${process##*-n}))/healthz" /dev/null
+		port=$((first_node_port + 3 * ${process##*-n}))
+		fetch_url "http://$host:$port/healthz" /dev/null
+		nodes+=("$(<"$state/${process##*/}.pid")=http://$host:$((port + 1))")
 	done
+	if [[ -n ${SAMPLES-} ]]; then
+		nohup phases record "${nodes[@]}" >>"$SAMPLES" 2>>"$state/phases.log" &
+		echo $! >"$state/phases.pid"
+	fi
 }
 
 stop_processes() {

@@ -1,7 +1,8 @@
 //go:build linux
 
 // Command phases runs one phase of a benchmark on a local cluster, and reports when the nodes finished it and where
-// their time went. bench/README.md describes its output, and journal/where-the-time-goes.md has its results.
+// their time went. On separate machines, `phases record` samples each server, and `phases report` reads those samples.
+// bench/README.md describes the output, and journal/where-the-time-goes.md has results.
 package main
 
 import (
@@ -52,13 +53,25 @@ func parseOptions(arguments []string) (parsed options, err error) {
 }
 
 func main() {
-	parsed, err := parseOptions(os.Args[1:])
-	if err == nil {
-		err = measurePhase(context.Background(), parsed)
-	}
-	if err != nil {
+	if err := runCommand(context.Background(), os.Args[1:]); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func runCommand(ctx context.Context, arguments []string) error {
+	if len(arguments) > 0 {
+		switch arguments[0] {
+		case "record":
+			return recordMachine(ctx, arguments[1:], os.Stdout)
+		case "report":
+			return reportMachines(arguments[1:], os.Stdout)
+		}
+	}
+	parsed, err := parseOptions(arguments)
+	if err != nil {
+		return err
+	}
+	return measurePhase(ctx, parsed)
 }
 
 func measurePhase(ctx context.Context, parsed options) error {

@@ -11,7 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
-// formatRequests renders the generator's view of a phase in two lines.
+// formatRequests renders the generator's view of a phase.
 func formatRequests(result *loadgen.Result) string {
 	summary, seconds := &result.Summary, result.Workload.Duration.Seconds()
 	var text strings.Builder
@@ -28,17 +28,29 @@ func formatRequests(result *loadgen.Result) string {
 		if !isPresent {
 			continue
 		}
-		worstP99 := requests.P99
-		for _, window := range requests.Windows {
-			worstP99 = max(worstP99, window.P99)
-		}
-		fmt.Fprintf(&text, " %s=%.1f/%.0f/%.0f", kind, requests.P50, requests.P99, worstP99)
+		text.WriteString(formatLatency(kind, requests))
 		if requests.FailureCount > 0 {
 			fmt.Fprintf(&text, " failed=%.2f%%", 100*float64(requests.FailureCount)/float64(requests.RequestCount))
 		}
 		text.WriteString(formatMeanWaits(requests.Waits[:]))
 	}
+	if exclusion := result.WithoutSteal; exclusion != nil {
+		fmt.Fprintf(&text, "\n stolen_windows=%d/%d counts=%t", exclusion.ExcludedCount, exclusion.WindowCount, exclusion.Kinds != nil)
+		for _, kind := range []loadgen.Kind{loadgen.KindHot, loadgen.KindCold, loadgen.KindViral} {
+			if requests, isPresent := exclusion.Kinds[kind.String()]; isPresent {
+				text.WriteString(formatLatency(kind, requests))
+			}
+		}
+	}
 	return text.String() + "\n"
+}
+
+func formatLatency(kind loadgen.Kind, requests loadgen.KindSummary) string {
+	worstP99 := requests.P99
+	for _, window := range requests.Windows {
+		worstP99 = max(worstP99, window.P99)
+	}
+	return fmt.Sprintf(" %s=%.1f/%.0f/%.0f", kind, requests.P50, requests.P99, worstP99)
 }
 
 // formatMeanWaits returns the mean waits of the traced reads, or nothing without any.

@@ -39,7 +39,7 @@ type sampler struct {
 
 func newSampler(parsed options) *sampler {
 	return &sampler{
-		options: parsed, httpClient: &http.Client{Transport: &http.Transport{DisableCompression: true}},
+		options: parsed, httpClient: newScrapeClient(),
 		nodeSamples: map[string][]sample{}, processIDByName: map[string]int{}, nodeProcessIDs: map[int]bool{},
 	}
 }
@@ -78,8 +78,9 @@ func (s *sampler) sampleCluster(ctx context.Context, isFinal bool) {
 		}
 		s.nodeProcessIDs[node.PID] = true
 		group.Go(func() error {
-			values, err := s.readNodeCounters(ctx, node)
+			values, metrics, err := readNodeCounters(ctx, s.httpClient, node.PID, node.AdminURL)
 			if err == nil {
+				values[workUnits] = sumSeries(metrics, s.progressSeries)
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				s.nodeSamples[node.Name] = append(s.nodeSamples[node.Name], sample{time.Now(), values, isFinal})
@@ -90,30 +91,42 @@ func (s *sampler) sampleCluster(ctx context.Context, isFinal bool) {
 	_ = group.Wait() // No goroutine returns an error.
 }
 
-func (s *sampler) readNodeCounters(ctx context.Context, node devcluster.NodeState) (values counters, err error) {
-	metrics, err := httputil.Send(ctx, httputil.Request{
-		Client: s.httpClient, Method: http.MethodGet, Endpoint: node.AdminURL, Path: "/metrics", Timeout: scrapeTimeout,
+// readNodeCounters leaves workUnits to the caller, and returns the node's metrics for that.
+func readNodeCounters(ctx context.Context, httpClient *http.Client, processID int, adminURL string) (values counters, metrics []byte, err error) {
+	metrics, err = httputil.Send(ctx, httputil.Request{
+		Client: httpClient, Method: http.MethodGet, Endpoint: adminURL, Path: "/metrics", Timeout: scrapeTimeout,
 	})
 	if err != nil {
-		return values, err
+		return values, nil, err
 	}
-	values[workUnits] = sumSeries(metrics, s.progressSeries)
 	values[diskSeconds] = sumSeries(metrics, "coralreel_storage_sync_seconds_sum")
-	process, err := procfs.NewProc(node.PID)
+	process, err := procfs.NewProc(processID)
 	if err != nil {
-		return values, err
+		return values, nil, err
 	}
 	stat, err := process.Stat()
 	if err != nil {
-		return values, err
+		return values, nil, err
 	}
 	values[userSeconds], values[systemSeconds] = float64(stat.UTime)/ticksPerSecond, float64(stat.STime)/ticksPerSecond
-	threads, err := procfs.AllThreads(node.PID)
+	threads, err := procfs.AllThreads(processID)
 	for _, thread := range threads {
 		schedstat, _ := thread.Schedstat() // It is zero for a thread that has just ended.
 		values[runQueueSeconds] += time.Duration(schedstat.WaitingNanoseconds).Seconds()
 	}
-	return values, err
+	return values, metrics, err
+}
+
+func newScrapeClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableCompression: true}}
+}
+
+func readKernelStat() (procfs.Stat, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.Stat{}, err
+	}
+	return filesystem.Stat()
 }
 
 // sumSeries adds the values of the lines of a Prometheus text exposition that start with prefix.
@@ -130,11 +143,7 @@ func sumSeries(metrics []byte, prefix string) (sum float64) {
 
 // readCoreCounters reads idle times, which a tickless kernel measures exactly. It only samples the busy times.
 func (s *sampler) readCoreCounters() (values counters, err error) {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return values, err
-	}
-	stat, err := filesystem.Stat()
+	stat, err := readKernelStat()
 	for index, cores := range map[int][]int{serverIdleSeconds: s.serverCores, clientIdleSeconds: s.clientCores} {
 		for _, core := range cores {
 			times := stat.CPU[int64(core)]

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// The indexes of counters. The last two are means over a set of cores, and the others belong to a node.
+// The indexes of counters. Those up to diskSeconds belong to nodes, and the others are means over a set of cores.
 const (
 	workUnits = iota // the value of --progress
 	userSeconds
@@ -19,6 +19,8 @@ const (
 	diskSeconds     // in fdatasync, summed over the volumes
 	serverIdleSeconds
 	clientIdleSeconds
+	ioWaitSeconds // only on separate machines, where serverIdleSeconds omits it
+	stealSeconds  // only on separate machines
 	counterCount
 )
 
@@ -78,6 +80,8 @@ type phaseSummary struct {
 	untilP90 counters
 	// slowest and others are the mean increases, until finishLast, of the last tenth of the nodes and of the rest.
 	slowest, others counters
+	// mostStolen is the mean increase, until finishP90, of the tenth of the nodes with the most steal time.
+	mostStolen counters
 	// maxCPURatio is the busiest node's CPU time over the mean, until finishP90.
 	maxCPURatio float64
 }
@@ -109,8 +113,10 @@ func summarizePhase(samplesByName map[string][]sample, startTime time.Time) (sum
 		return summary, errors.New("the progress of 90% of the nodes did not change")
 	}
 	slowestCount, maxCPUSeconds := max(1, count/10), 0.0
+	increases := make([]counters, count)
 	for rank, node := range finishes {
 		untilP90 := measureIncrease(samplesByName[node.name], startTime, startTime.Add(summary.finishP90))
+		increases[rank] = untilP90
 		summary.untilP90.addScaled(untilP90, 1/float64(count))
 		maxCPUSeconds = max(maxCPUSeconds, untilP90.getCPUSeconds())
 		whole := measureIncrease(samplesByName[node.name], startTime, startTime.Add(summary.finishLast))
@@ -119,6 +125,10 @@ func summarizePhase(samplesByName map[string][]sample, startTime time.Time) (sum
 		} else {
 			summary.slowest.addScaled(whole, 1/float64(slowestCount))
 		}
+	}
+	slices.SortFunc(increases, func(left, right counters) int { return cmp.Compare(right[stealSeconds], left[stealSeconds]) })
+	for _, increase := range increases[:slowestCount] {
+		summary.mostStolen.addScaled(increase, 1/float64(slowestCount))
 	}
 	summary.maxCPURatio = maxCPUSeconds / summary.untilP90.getCPUSeconds()
 	return summary, nil

@@ -45,6 +45,8 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 	if r.Workload.WarmUp == 0 { // Requests that ran before this goroutine belong to the measurement.
 		startStatistics = ClientStatistics{CPUSeconds: startStatistics.CPUSeconds, DialCount: startStatistics.DialCount}
 	}
+	var steal stealMeter
+	steal.measureShare()
 	r.meter.sampleProcesses(ctx, "")
 	r.meter.resetUsage()
 	var failedName string
@@ -54,6 +56,7 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 			return err
 		}
 		r.result.Client = r.getClientStatistics()
+		r.result.StealShares = append(r.result.StealShares, steal.measureShare())
 		r.meter.sampleProcesses(ctx, failedName) // just before the fault, so the victim's CPU time counts
 		if r.Fault != nil && offset == WindowLength {
 			failedName = r.victim.Load().node.Name

@@ -31,9 +31,8 @@ func FormatReport(result *Result) string {
 		fmt.Fprintf(&text, "Slow machines: a changing %g%% of the nodes was starved\n", 100*result.SlowShare)
 	}
 	tables := [][]string{formatKindRows(summary), formatBreakdownRows("p99", summary.Kinds)}
-	if result.KindsWithoutLagging != nil {
-		title := fmt.Sprintf("p99 without %d lagging instances", result.LaggingCount)
-		tables = append(tables, formatBreakdownRows(title, result.KindsWithoutLagging))
+	if result.WithoutSteal != nil && result.WithoutSteal.Kinds != nil {
+		tables = append(tables, formatBreakdownRows("p99 without steal time", result.WithoutSteal.Kinds))
 	}
 	if rows := formatWaitRows(result); rows != nil {
 		tables = append(tables, rows)
@@ -186,6 +185,13 @@ func formatUsageRows(result *Result) []string {
 	}
 	if result.LaggingCount > 0 {
 		rows = append(rows, fmt.Sprintf("Lagging instances\t%d of %d had over %s of lag at p99", result.LaggingCount, result.InstanceCount, maxLag))
+	}
+	if exclusion := result.WithoutSteal; exclusion != nil {
+		row := fmt.Sprintf("Steal time\tover %g%% of a generator's cores in %d of %d windows", 100*maxStealShare, exclusion.ExcludedCount, exclusion.WindowCount)
+		if exclusion.Kinds == nil {
+			row += "; this run does not count, because that affected most generators of a region at once"
+		}
+		rows = append(rows, row)
 	}
 	return append(rows, crossRegion,
 		fmt.Sprintf("Moves\t%s demotions, %s promotions, %s repaired records",

@@ -30,8 +30,9 @@ type Result struct {
 	IsPartial bool `json:"partial,omitempty"`
 	// LaggingCount is the number of merged instances whose scheduling lag exceeded maxLag at p99.
 	LaggingCount int `json:"lagging_instances,omitempty"`
-	// KindsWithoutLagging is Summary.Kinds without those instances. It is nil unless they are at most a tenth of all.
-	KindsWithoutLagging map[string]KindSummary `json:"kinds_without_lagging,omitempty"`
+	// StealShares has the share of one instance's cores that its host withheld in each window.
+	StealShares  []float64       `json:"steal_shares,omitempty"`
+	WithoutSteal *StealExclusion `json:"without_steal,omitempty"` // of a merged result
 	// UnsampledProcesses missed at least one sample, so their usage may be incomplete.
 	UnsampledProcesses []string `json:"unsampled_processes,omitempty"`
 	Series             []Series `json:"series"`
@@ -146,7 +147,6 @@ func MergeResults(results []*Result) (*Result, error) {
 		Workload: first.Workload, Size: first.Size, Library: first.Library, StartAt: first.StartAt,
 		Failures: map[string]Failure{}, Processes: map[string]Usage{},
 	}
-	var seriesWithoutLagging []Series
 	for index, result := range results {
 		if !result.StartAt.Equal(first.StartAt) || result.Workload.WarmUp != first.Workload.WarmUp ||
 			result.Workload.Duration != first.Workload.Duration || result.Size != first.Size {
@@ -155,13 +155,9 @@ func MergeResults(results []*Result) (*Result, error) {
 		merged.addResult(result)
 		if result.Client.Lag.GetQuantile(0.99) > maxLag {
 			merged.LaggingCount += result.InstanceCount
-		} else {
-			seriesWithoutLagging = append(seriesWithoutLagging, result.Series...)
 		}
 	}
-	if merged.LaggingCount > 0 && 10*merged.LaggingCount <= merged.InstanceCount {
-		merged.KindsWithoutLagging = summarizeKinds(seriesWithoutLagging)
-	}
+	merged.WithoutSteal = excludeStolenWindows(results)
 	merged.UnsampledProcesses = slices.Compact(slices.Sorted(slices.Values(merged.UnsampledProcesses)))
 	merged.Series = groupSeries(merged.Series, func(*Series) {})
 	merged.Summary = Summarize(merged)

@@ -121,19 +121,3 @@ func TestUsageSurvivesARestart(t *testing.T) {
 		t.Errorf("actual=%+v expected=%+v", usage, expected)
 	}
 }
-
-func TestMergeLeavesOutAtMostATenthOfTheInstances(t *testing.T) {
-	for laggingCount, expectedCount := range map[int]uint64{0: 0, 1: 900, 2: 0} {
-		var results []*Result
-		for index := range 10 {
-			results = append(results, newResult(newSeries(KindHot, "east", 0, time.Millisecond, 100, 0)))
-			if index < laggingCount {
-				results[index].Client.Lag.addLatency(11 * time.Millisecond)
-			}
-		}
-		merged, err := MergeResults(results)
-		if err != nil || merged.KindsWithoutLagging["hot"].RequestCount != expectedCount || merged.Summary.Kinds["hot"].RequestCount != 1000 {
-			t.Errorf("laggingCount=%d merged=%+v err=%v", laggingCount, merged, err)
-		}
-	}
-}
