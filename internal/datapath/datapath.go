@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
@@ -166,7 +167,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		return nil, err
 	}
 	node.Gate.StartPacing(options.GetSchedulingDelay)
-	pacer := admission.NewPacer(admission.ClassBackground, options.GetSchedulingDelay)
+	pacer := admission.NewPacer(workclass.Background, options.GetSchedulingDelay)
 	node.Pins = pinstore.Open(pinstore.Options{
 		Network: network, Local: node.Local, Clock: options.Clock, HalfLife: options.HalfLife, Logger: options.Logger,
 	})

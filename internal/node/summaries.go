@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/core/routing"
-	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/summary"
 )
 
@@ -22,7 +22,7 @@ func (backend *backend) startSummaries(ctx context.Context, registerer prometheu
 
 func (backend *backend) getCondition() routing.Condition {
 	gate, disks := backend.Gate, backend.Local.Blobs
-	isRefusingViews := gate.IsRefusing(admission.ClassNewCold) || gate.IsLimitingLargeViews() || gate.HasMemoryShortage()
+	isRefusingViews := gate.IsRefusing(workclass.NewCold) || gate.IsLimitingLargeViews() || gate.HasMemoryShortage()
 	hasStalledDisk := disks.GetResponsiveInventory() != nil
 	switch {
 	case backend.CheckHealth() != nil:

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -51,11 +52,11 @@ func jitterField(name, value string, err error) string {
 	return value
 }
 
-func getTransferClass(isCached bool) admission.Class {
+func getTransferClass(isCached bool) workclass.Class {
 	if isCached {
-		return admission.ClassHot
+		return workclass.Hot
 	}
-	return admission.ClassStarted
+	return workclass.Started
 }
 
 // paceTransfer precedes each chunk of a response but the first.
@@ -69,12 +70,12 @@ func (read *videoRead) paceTransfer(ctx context.Context, remaining byteRange) {
 // admitView reports whether the cores have room for a view that starts with part.
 func (read *videoRead) admitView(part byteRange) bool {
 	gate, isLarge := read.server.options.Gate, part.end > videoid.ChunkBytes
-	if !gate.IsRefusing(admission.ClassHot) && (!isLarge || !gate.IsLimitingLargeViews()) {
+	if !gate.IsRefusing(workclass.Hot) && (!isLarge || !gate.IsLimitingLargeViews()) {
 		return true
 	}
 	_, lastChunk := part.getChunkIndexes()
 	isCached := read.server.isCached(read.id, lastChunk)
-	if !isCached && !gate.AdmitRequest(admission.ClassHot, read.id.GetHash()) {
+	if !isCached && !gate.AdmitRequest(workclass.Hot, read.id.GetHash()) {
 		return false
 	}
 	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)

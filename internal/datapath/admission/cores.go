@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/workclass"
+)
 
 const (
 	// targetQueueTime is the wait for a core that a hot read can afford beside the poll interval and its variance.
@@ -82,13 +86,13 @@ func (controller *coreController) isStalled() bool {
 	return controller.previousQueueTime >= minStallTime && maxHotBacklog > minHotBacklog
 }
 
-func getStage(class Class) (stage int, isRefusable bool) {
+func getStage(class workclass.Class) (stage int, isRefusable bool) {
 	switch class {
-	case ClassUpload:
+	case workclass.Upload:
 		return stageUploads, true
-	case ClassNewCold:
+	case workclass.NewCold:
 		return stageRebuilds, true
-	case ClassHot:
+	case workclass.Hot:
 		return stageMisses, true
 	}
 	return 0, false

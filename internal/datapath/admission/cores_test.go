@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
@@ -37,14 +38,14 @@ func TestOnlyALastingBacklogOfHitsRefusesWork(t *testing.T) {
 			for range testCase.turnCount {
 				runTurn(gate, testCase.turnDuration, testCase.queueTime, int(float64(testCase.hitsPerSecond)*testCase.turnDuration.Seconds()))
 			}
-			for class := range ClassCount {
-				isRefusable := class == ClassHot || class == ClassNewCold || class == ClassUpload
+			for class := range workclass.Count {
+				isRefusable := class == workclass.Hot || class == workclass.NewCold || class == workclass.Upload
 				if gate.IsRefusing(class) != (isRefusable && testCase.expectsRefusals) {
 					t.Errorf("%s: class=%v isRefusing=%t", name, class, gate.IsRefusing(class))
 				}
 			}
 			time.Sleep(2 * sampleLifetime)
-			if gate.IsRefusing(ClassUpload) {
+			if gate.IsRefusing(workclass.Upload) {
 				t.Errorf("%s: an idle node refuses uploads", name)
 			}
 		})
@@ -60,7 +61,7 @@ func TestPeriodicStallsOfAnIdleLoopRefuseNothing(t *testing.T) {
 			for range 6 {
 				runTurn(gate, 5*time.Millisecond, 0, 8)
 			}
-			if gate.IsRefusing(ClassUpload) {
+			if gate.IsRefusing(workclass.Upload) {
 				t.Fatalf("periodIndex=%d refuses uploads", periodIndex)
 			}
 		}
@@ -70,15 +71,15 @@ func TestPeriodicStallsOfAnIdleLoopRefuseNothing(t *testing.T) {
 // The model is one core with a queue. At a load of 1, hits take 35% of it, misses 20%, rebuilds 25% and uploads 15%.
 func TestLoadIsRefusedInOrderOfPriorityAndRecovers(t *testing.T) {
 	const turnDuration = 5 * time.Millisecond
-	coreShares := [ClassCount]float64{ClassControl: 0.35, ClassHot: 0.2, ClassNewCold: 0.25, ClassUpload: 0.15}
+	coreShares := [workclass.Count]float64{workclass.Control: 0.35, workclass.Hot: 0.2, workclass.NewCold: 0.25, workclass.Upload: 0.15}
 	synctest.Test(t, func(t *testing.T) {
 		gate, random := NewGate(), rand.New(rand.NewPCG(1, 1))
 		var queueTime time.Duration
-		runLoad := func(load float64, duration time.Duration) (admittedShares [ClassCount]float64, maxQueueTime time.Duration) {
+		runLoad := func(load float64, duration time.Duration) (admittedShares [workclass.Count]float64, maxQueueTime time.Duration) {
 			turnCount := int(duration / turnDuration)
 			for range turnCount {
 				for class, share := range coreShares {
-					if gate.AdmitRequest(Class(class), random.Uint64()) {
+					if gate.AdmitRequest(workclass.Class(class), random.Uint64()) {
 						queueTime += time.Duration(load * share * float64(turnDuration))
 						admittedShares[class] += 1 / float64(turnCount)
 					}
@@ -94,8 +95,8 @@ func TestLoadIsRefusedInOrderOfPriorityAndRecovers(t *testing.T) {
 		} {
 			runLoad(phase.load, 5*time.Second)
 			shares, maxQueueTime := runLoad(phase.load, 20*time.Second)
-			if shares[ClassHot] < phase.minHotShare || shares[ClassNewCold] < phase.minColdShare ||
-				shares[ClassUpload] < phase.minUploadShare || maxQueueTime > 40*time.Millisecond {
+			if shares[workclass.Hot] < phase.minHotShare || shares[workclass.NewCold] < phase.minColdShare ||
+				shares[workclass.Upload] < phase.minUploadShare || maxQueueTime > 40*time.Millisecond {
 				t.Errorf("phase=%+v admittedShares=%.3f maxQueueTime=%v", phase, shares, maxQueueTime)
 			}
 		}
@@ -107,13 +108,13 @@ func TestSaturatingReadersStarveNoClass(t *testing.T) {
 		gate := NewGate()
 		for turnIndex := range uint64(1000) {
 			runTurn(gate, 20*time.Millisecond, time.Second, hitsPerReservedRequest)
-			for class := range ClassCount {
+			for class := range workclass.Count {
 				if !gate.AdmitRequest(class, turnIndex) {
 					t.Fatalf("turnIndex=%d refuses class=%v", turnIndex, class)
 				}
 			}
 		}
-		if !gate.IsRefusing(ClassHot) {
+		if !gate.IsRefusing(workclass.Hot) {
 			t.Error("the readers have caused no pressure")
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -30,7 +31,7 @@ type Gate struct {
 func NewGate() *Gate {
 	gate := &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow()}
 	gate.isSaturated = func() bool { return false }
-	for _, class := range []Class{ClassHot, ClassStarted, ClassUpload} {
+	for _, class := range []workclass.Class{workclass.Hot, workclass.Started, workclass.Upload} {
 		gate.pacers[class] = NewPacer(class, gate.getViewersDelay)
 	}
 	return gate
@@ -46,7 +47,7 @@ func (gate *Gate) ReserveBytes(ticket *Ticket) (isGranted bool) {
 }
 
 // RaiseClass moves a waiting ticket to class, if that has a higher priority. It ignores any other ticket.
-func (gate *Gate) RaiseClass(ticket *Ticket, class Class) {
+func (gate *Gate) RaiseClass(ticket *Ticket, class workclass.Class) {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	if ticket.state != ticketQueued || class >= ticket.Class {
@@ -55,7 +56,7 @@ func (gate *Gate) RaiseClass(ticket *Ticket, class Class) {
 	ticket.window.setState(ticket, ticketIdle)
 	ticket.Class = class
 	ticket.Operation.Priority = wire.PriorityStarted
-	if class == ClassNewCold {
+	if class == workclass.NewCold {
 		ticket.Operation.Priority = wire.PriorityNew
 	} else {
 		ticket.Operation.FollowingBytes = 0
@@ -98,7 +99,7 @@ func (gate *Gate) getCoreWaitAllowance(operation Operation, now time.Duration) t
 }
 
 // HasRoom reports whether a client's operation would be granted at once, after others of precedingBytes.
-func (gate *Gate) HasRoom(class Class, precedingBytes int64) bool {
+func (gate *Gate) HasRoom(class workclass.Class, precedingBytes int64) bool {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	window := gate.selectWindow(class)
@@ -106,14 +107,14 @@ func (gate *Gate) HasRoom(class Class, precedingBytes int64) bool {
 }
 
 // IsCongested reports whether operations of class wait, or many recent ones were slow. A hedge would add to the cause.
-func (gate *Gate) IsCongested(class Class) bool {
+func (gate *Gate) IsCongested(class workclass.Class) bool {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	return gate.selectWindow(class).isCongested(time.Now())
 }
 
-func (gate *Gate) selectWindow(class Class) *window {
-	if class <= ClassHot {
+func (gate *Gate) selectWindow(class workclass.Class) *window {
+	if class <= workclass.Hot {
 		return &gate.hotWindow
 	}
 	return &gate.coldWindow

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -20,7 +21,7 @@ func runCold(ctx context.Context, gate *Gate, operation Operation, fetch func() 
 	defer loops.Close()
 	decided := make(chan struct{})
 	ticket := &Ticket{
-		Class: GetClass(operation.Priority, false), Operation: operation,
+		Class: GetClass(&wire.ReadChunksRequest{Priority: operation.Priority}), Operation: operation,
 		Loop: loops.SelectLoop(), Task: eventloop.TaskFunc(func(*eventloop.Loop) { close(decided) }),
 	}
 	if isGranted := gate.ReserveBytes(ticket); !isGranted {
@@ -54,7 +55,7 @@ func TestWaitingTicketCompletesExactlyOnce(t *testing.T) {
 		expectedErr error
 	}{
 		"granted": {func(gate *Gate, active, _ *Ticket) { gate.ReleaseBytes(active, 0, nil) }, nil},
-		"raised":  {func(gate *Gate, _, waiting *Ticket) { gate.RaiseClass(waiting, ClassHot) }, nil},
+		"raised":  {func(gate *Gate, _, waiting *Ticket) { gate.RaiseClass(waiting, workclass.Hot) }, nil},
 		"expired": {func(*Gate, *Ticket, *Ticket) { time.Sleep(maxQueueDelay) }, wire.ErrOverloaded},
 		"canceled twice": {func(gate *Gate, _, waiting *Ticket) {
 			gate.ReleaseBytes(waiting, 0, nil)
@@ -71,13 +72,13 @@ func TestWaitingTicketCompletesExactlyOnce(t *testing.T) {
 			var active [minOperationCount]Ticket
 			active[minOperationCount-1].Operation.SizeBytes = maxLimitBytes
 			for index := range active {
-				active[index].Class = ClassNewCold
+				active[index].Class = workclass.NewCold
 				if !gate.ReserveBytes(&active[index]) {
 					t.Fatalf("index=%d was not granted", index)
 				}
 			}
 			runCount := 0
-			waiting := Ticket{Class: ClassNewCold, Loop: loops.SelectLoop(), Task: eventloop.TaskFunc(func(*eventloop.Loop) { runCount++ })}
+			waiting := Ticket{Class: workclass.NewCold, Loop: loops.SelectLoop(), Task: eventloop.TaskFunc(func(*eventloop.Loop) { runCount++ })}
 			if gate.ReserveBytes(&waiting) {
 				t.Fatal("a full window granted a ticket")
 			}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -24,8 +25,8 @@ type Pacer struct {
 	rate  byteRate
 }
 
-// NewPacer returns the Pacer of ClassHot, ClassStarted, ClassUpload or ClassBackground. A delay of 0 paces nothing.
-func NewPacer(class Class, getSchedulingDelay func() time.Duration) *Pacer {
+// NewPacer returns the Pacer of workclass.Hot, workclass.Started, workclass.Upload or workclass.Background. A delay of 0 paces nothing.
+func NewPacer(class workclass.Class, getSchedulingDelay func() time.Duration) *Pacer {
 	policy := getRatePolicy(class)
 	return &Pacer{
 		getSchedulingDelay: getSchedulingDelay, front: make(chan struct{}, 1),

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 )
 
 func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {
@@ -29,7 +30,7 @@ func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {
 	}
 	for name, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
-			pacer := NewPacer(ClassBackground, func() time.Duration { return testCase.schedulingDelay })
+			pacer := NewPacer(workclass.Background, func() time.Duration { return testCase.schedulingDelay })
 			startedAt := time.Now()
 			var batches sync.WaitGroup
 			for range batchCount {
@@ -47,7 +48,7 @@ func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {
 func TestRateFindsAnyCapacity(t *testing.T) {
 	const step, duration = time.Millisecond, 30 * time.Second
 	for _, capacity := range []float64{4 << 20, 64 << 20, 2 << 30} {
-		rate := NewPacer(ClassUpload, nil).rate
+		rate := NewPacer(workclass.Upload, nil).rate
 		var backlog, longestBacklog, busyTime time.Duration
 		for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
 			schedulingDelay := backlog / 10
@@ -143,7 +144,7 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 				transfers.Go(func() {
 					for ctx.Err() == nil {
 						startedAt := time.Now()
-						gate.PaceRead(ctx, ClassStarted, 8<<20)
+						gate.PaceRead(ctx, workclass.Started, 8<<20)
 						if waitTime := time.Since(startedAt); waitTime > maxReadWaitTime {
 							t.Errorf("testCase=%+v waitTime=%v", testCase, waitTime)
 						}
@@ -151,10 +152,10 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 				})
 			}
 			time.Sleep(3*time.Second + time.Microsecond)
-			admittedCounts := map[Class]int{}
+			admittedCounts := map[workclass.Class]int{}
 			for range 100 {
 				time.Sleep(100 * time.Millisecond)
-				for _, class := range []Class{ClassHot, ClassStarted} {
+				for _, class := range []workclass.Class{workclass.Hot, workclass.Started} {
 					if gate.AdmitLargeView(class, 1<<20) {
 						admittedCounts[class]++
 					}
@@ -166,8 +167,8 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 			if isAdmitted := gate.AdmitUpload(8 << 20); isAdmitted == testCase.expectsBacklog {
 				t.Errorf("testCase=%+v isUploadAdmitted=%t", testCase, isAdmitted)
 			}
-			isRefusing := admittedCounts[ClassStarted] < 100
-			if isRefusing != testCase.expectsBacklog || admittedCounts[ClassStarted] < 10 || admittedCounts[ClassHot] < 100 {
+			isRefusing := admittedCounts[workclass.Started] < 100
+			if isRefusing != testCase.expectsBacklog || admittedCounts[workclass.Started] < 10 || admittedCounts[workclass.Hot] < 100 {
 				t.Errorf("testCase=%+v admittedCounts=%v", testCase, admittedCounts)
 			}
 			cancel()
@@ -175,7 +176,7 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 			time.Sleep(backlogPeriod / 2)
 			for range (maxLimitPeriod + backlogPeriod) / time.Millisecond { // A client retries without a delay.
 				time.Sleep(time.Millisecond)
-				gate.AdmitLargeView(ClassStarted, 1<<20)
+				gate.AdmitLargeView(workclass.Started, 1<<20)
 			}
 			if gate.IsLimitingLargeViews() {
 				t.Errorf("testCase=%+v: the backlog outlasts its transfers", testCase)
@@ -194,18 +195,18 @@ func TestLimitOfLargeViewsEndsWithTheSaturation(t *testing.T) {
 		var transfers sync.WaitGroup
 		defer transfers.Wait()
 		for range 100 {
-			transfers.Go(func() { gate.PaceRead(t.Context(), ClassStarted, 8<<20) })
+			transfers.Go(func() { gate.PaceRead(t.Context(), workclass.Started, 8<<20) })
 		}
 		time.Sleep(2 * backlogWaitTime)
-		gate.AdmitLargeView(ClassStarted, 8<<20)
-		if gate.AdmitLargeView(ClassStarted, 8<<20) || gate.AdmitUpload(8<<20) {
+		gate.AdmitLargeView(workclass.Started, 8<<20)
+		if gate.AdmitLargeView(workclass.Started, 8<<20) || gate.AdmitUpload(8<<20) {
 			t.Fatal("the saturated node refuses nothing")
 		}
 		isSaturated.Store(false)
 		startedAt := time.Now()
-		gate.PaceRead(t.Context(), ClassStarted, 8<<20)
+		gate.PaceRead(t.Context(), workclass.Started, 8<<20)
 		waitTime := time.Since(startedAt)
-		isViewAdmitted, isUploadAdmitted := gate.AdmitLargeView(ClassStarted, 8<<20), gate.AdmitUpload(8<<20)
+		isViewAdmitted, isUploadAdmitted := gate.AdmitLargeView(workclass.Started, 8<<20), gate.AdmitUpload(8<<20)
 		if waitTime > maxUnsaturatedWaitTime || !isViewAdmitted || !isUploadAdmitted {
 			t.Errorf("waitTime=%v isViewAdmitted=%t isUploadAdmitted=%t", waitTime, isViewAdmitted, isUploadAdmitted)
 		}

@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/core/workclass"
 )
 
 const (
@@ -28,12 +30,12 @@ type ratePolicy struct {
 
 // getRatePolicy gives each class a minimum of a few percent of a core. That of background work is 8 videos of the
 // mean size, so that repair keeps up. Only uploads start slowly, because most of their cost follows on other nodes.
-func getRatePolicy(class Class) ratePolicy {
-	return [ClassCount]ratePolicy{
-		ClassHot:        {10 * time.Millisecond, 32 << 20, unlimitedBytesPerSecond, 0.75},
-		ClassStarted:    {6 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond, 0.125},
-		ClassUpload:     {2 * time.Millisecond, 1 << 20, 28 << 20, 0},
-		ClassBackground: {2 * time.Millisecond, 64 << 20, unlimitedBytesPerSecond, 0},
+func getRatePolicy(class workclass.Class) ratePolicy {
+	return [workclass.Count]ratePolicy{
+		workclass.Hot:        {10 * time.Millisecond, 32 << 20, unlimitedBytesPerSecond, 0.75},
+		workclass.Started:    {6 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond, 0.125},
+		workclass.Upload:     {2 * time.Millisecond, 1 << 20, 28 << 20, 0},
+		workclass.Background: {2 * time.Millisecond, 64 << 20, unlimitedBytesPerSecond, 0},
 	}[class]
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/core/workclass"
 )
 
 // Otherwise the retries of popular misses keep a node with an empty cache overloaded, even below its peak.
@@ -19,7 +21,7 @@ func TestMissIsRefusedOnlyForTheAttemptsOfOneClient(t *testing.T) {
 		for range videoCount {
 			key, refusedCount := random.Uint64(), 0
 			for attemptIndex := range 3 * maxRefusalCount {
-				if !gate.AdmitRequest(ClassHot, key) {
+				if !gate.AdmitRequest(workclass.Hot, key) {
 					refusedCount++
 				} else if attemptIndex < maxRefusalCount {
 					oneClientAdmittedCount++

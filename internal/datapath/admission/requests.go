@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
@@ -29,14 +30,14 @@ type coreGate struct {
 	sampledAt    atomic.Int64  // A time.Duration since origin.
 	viewers      expiringFlag  // The node has hot reads to protect.
 	stall        expiringFlag  // Its loops wait for a core.
-	reservedHits [ClassCount]atomic.Int64
+	reservedHits [workclass.Count]atomic.Int64
 	missRefusals refusalTable
-	refusedCount [ClassCount]atomic.Uint64
+	refusedCount [workclass.Count]atomic.Uint64
 
 	backlog, recentBacklog, refusal expiringFlag // Of large views.
 	getSchedulingDelay              func() time.Duration
 	isSaturated                     func() bool
-	pacers                          [ClassCount]*Pacer
+	pacers                          [workclass.Count]*Pacer
 	runningUploadCount              atomic.Int64
 
 	controllerMutex sync.Mutex
@@ -104,12 +105,12 @@ func (gate *coreGate) getExcessPressure() float64 {
 }
 
 // AdmitRequest reports whether the cores have room for new work of class. It takes no lock, and precedes every lookup
-// and call. ClassHot is a new view that this gateway has not cached. Hits and views in progress are never refused,
+// and call. workclass.Hot is a new view that this gateway has not cached. Hits and views in progress are never refused,
 // nor is a miss of a video that has just been refused maxRefusalCount times.
 //
 // key is the hash of the video. The keys that are refused change slowly, and are the same on all nodes, so a read
 // that its gateway has admitted is seldom refused by its resolver, and a retry takes no room from a timely read.
-func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
+func (gate *coreGate) AdmitRequest(class workclass.Class, key uint64) bool {
 	refusedShare := gate.getClassRefusedShare(class)
 	if refusedShare == 0 {
 		return true
@@ -120,7 +121,7 @@ func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
 		reserved.Add(-min(reserved.Load(), hitsPerReservedRequest))
 		return true
 	}
-	if class == ClassHot && !gate.missRefusals.tryCountRefusal(key) {
+	if class == workclass.Hot && !gate.missRefusals.tryCountRefusal(key) {
 		return true
 	}
 	gate.refusedCount[class].Add(1)
@@ -128,9 +129,11 @@ func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
 }
 
 // IsRefusing reports whether AdmitRequest may refuse work of class.
-func (gate *coreGate) IsRefusing(class Class) bool { return gate.getClassRefusedShare(class) > 0 }
+func (gate *coreGate) IsRefusing(class workclass.Class) bool {
+	return gate.getClassRefusedShare(class) > 0
+}
 
-func (gate *coreGate) getClassRefusedShare(class Class) float64 {
+func (gate *coreGate) getClassRefusedShare(class workclass.Class) float64 {
 	stage, isRefusable := getStage(class)
 	if !isRefusable {
 		return 0
@@ -148,7 +151,7 @@ func (gate *coreGate) RegisterMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_admission_scheduling_delay_seconds", Help: "Recent mean wait for a core, or 0 without hot reads.",
 	}, func() float64 { return gate.getViewersDelay().Seconds() })
-	for class := range ClassCount {
+	for class := range workclass.Count {
 		if pacer := gate.pacers[class]; pacer != nil {
 			factory.NewGaugeFunc(prometheus.GaugeOpts{
 				Name: "coralreel_admission_paced_transfers", Help: "Large transfers that wait for a lack of cores, by class.",

@@ -4,40 +4,38 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// Class is a kind of work.
-type Class uint8
-
-// The classes, in order of priority.
-const (
-	ClassControl Class = iota // Pings and deletions, which are never refused.
-	ClassHot
-	ClassStarted // A view in progress.
-	ClassNewCold
-	ClassUpload
-	ClassBackground
-	ClassCount
-)
-
-// String returns the class's label in metrics.
-func (class Class) String() string {
-	return [ClassCount]string{"control", "hot", "started", "new_cold", "upload", "background"}[class]
+// GetClass returns the class with which a fetch asks for admission.
+func GetClass(request *wire.ReadChunksRequest) workclass.Class {
+	switch {
+	case request.IsBatch:
+		return workclass.Batch
+	case request.IsHot:
+		return workclass.Hot
+	case request.Priority == wire.PriorityStarted:
+		return workclass.Started
+	case request.Priority == wire.PriorityNew:
+		return workclass.NewCold
+	}
+	return workclass.Background
 }
 
-// GetClass returns the class of a fetch. isHot says that its video is popular.
-func GetClass(priority wire.Priority, isHot bool) Class {
-	switch {
-	case isHot:
-		return ClassHot
-	case priority == wire.PriorityStarted:
-		return ClassStarted
-	case priority == wire.PriorityNew:
-		return ClassNewCold
+// GetJobClass returns the class of the jobs of an admitted fetch. isCold says that its bytes are from a stripe.
+func GetJobClass(request *wire.ReadChunksRequest, isCold bool) workclass.Class {
+	switch class := GetClass(request); {
+	case class > workclass.NewCold:
+		return class
+	case !isCold:
+		return workclass.Hot
+	case class == workclass.NewCold:
+		return workclass.FirstChunk
+	default:
+		return class
 	}
-	return ClassBackground
 }
 
 // messageCostBytes is what the messages of a rebuild cost, in video bytes that take as much CPU time.
@@ -68,7 +66,7 @@ const (
 // Ticket is one reservation of bytes, embedded in its owner. After a wait, Task is posted to Loop, with Err set if the
 // ticket was refused. From Gate.ReserveBytes until the ticket is granted or its Task runs, the gate owns its fields.
 type Ticket struct {
-	Class     Class
+	Class     workclass.Class
 	Operation Operation
 	Loop      *eventloop.Loop
 	Task      eventloop.Task

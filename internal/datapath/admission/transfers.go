@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 )
 
 // A few large videos a second fill a core without any backlog on the loops. So all of a transfer but its first chunk
@@ -52,9 +53,9 @@ func (gate *coreGate) getViewersDelay() time.Duration {
 	return gate.getSchedulingDelay()
 }
 
-// PaceRead waits until a response may send the next grantedBytes of remainingBytes. class is ClassHot for a response
-// from the cache, and otherwise ClassStarted.
-func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes int64) (grantedBytes int64) {
+// PaceRead waits until a response may send the next grantedBytes of remainingBytes. class is workclass.Hot for a response
+// from the cache, and otherwise workclass.Started.
+func (gate *coreGate) PaceRead(ctx context.Context, class workclass.Class, remainingBytes int64) (grantedBytes int64) {
 	grantedBytes = min(remainingBytes, readSliceBytes)
 	if !gate.isSaturated() {
 		gate.paceBytes(ctx, class, grantedBytes, maxUnsaturatedWaitTime)
@@ -62,7 +63,7 @@ func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes 
 	}
 	waitTime := gate.paceBytes(ctx, class, grantedBytes, maxReadWaitTime)
 	if waitTime >= backlogWaitTime &&
-		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
+		gate.pacers[workclass.Hot].waiterCount.Load()+gate.pacers[workclass.Started].waiterCount.Load() >= minBacklogCount {
 		now := gate.readClock()
 		gate.backlog.setFor(now, backlogPeriod)
 		gate.recentBacklog.setFor(now, maxLimitPeriod)
@@ -71,7 +72,7 @@ func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes 
 }
 
 // paceBytes returns the time that it has waited.
-func (gate *coreGate) paceBytes(ctx context.Context, class Class, sizeBytes int64, timeout time.Duration) time.Duration {
+func (gate *coreGate) paceBytes(ctx context.Context, class workclass.Class, sizeBytes int64, timeout time.Duration) time.Duration {
 	pacer := gate.pacers[class]
 	if pacer.trySkipQueue(sizeBytes) {
 		return 0
@@ -87,14 +88,14 @@ func (gate *coreGate) paceBytes(ctx context.Context, class Class, sizeBytes int6
 //
 // During a backlog a view is charged in whole at its start. A queue alone would admit a flood of retries before the
 // first of them waits in it, and read-ahead does most of a miss's work before that.
-func (gate *coreGate) AdmitLargeView(class Class, sizeBytes int64) bool {
+func (gate *coreGate) AdmitLargeView(class workclass.Class, sizeBytes int64) bool {
 	if !gate.IsLimitingLargeViews() || gate.pacers[class].tryStartView(sizeBytes) {
 		return true
 	}
 	if now := gate.readClock(); gate.recentBacklog.isActive(now) {
 		gate.refusal.setFor(now, backlogPeriod)
 	}
-	gate.refusedCount[ClassHot].Add(1)
+	gate.refusedCount[workclass.Hot].Add(1)
 	return false
 }
 
@@ -108,10 +109,10 @@ func (gate *coreGate) IsLimitingLargeViews() bool {
 func (gate *coreGate) AdmitUpload(sizeBytes int64) bool {
 	isLarge := sizeBytes < 0 || sizeBytes > videoid.ChunkBytes
 	if isLarge && gate.refusal.isActive(gate.readClock()) && gate.isSaturated() {
-		gate.refusedCount[ClassUpload].Add(1)
+		gate.refusedCount[workclass.Upload].Add(1)
 		return false
 	}
-	return gate.AdmitRequest(ClassUpload, rand.Uint64())
+	return gate.AdmitRequest(workclass.Upload, rand.Uint64())
 }
 
 // pacedBody is an upload's body that waits after each chunk.
@@ -130,15 +131,15 @@ func (gate *coreGate) PaceUpload(ctx context.Context, body io.Reader) (paced io.
 }
 
 // shouldPaceUploads exempts a node's only upload until views in progress are slowed too. The slow start and the low
-// target delay of ClassUpload are for many uploads at once. See journal/real-size-reads.md.
+// target delay of workclass.Upload are for many uploads at once. See journal/real-size-reads.md.
 func (gate *coreGate) shouldPaceUploads() bool {
-	return gate.runningUploadCount.Load() > 1 || gate.pacers[ClassStarted].IsActive()
+	return gate.runningUploadCount.Load() > 1 || gate.pacers[workclass.Started].IsActive()
 }
 
 func (paced *pacedBody) Read(buffer []byte) (int, error) {
 	for ; paced.unpacedBytes > videoid.ChunkBytes; paced.unpacedBytes -= videoid.ChunkBytes {
 		if paced.gate.shouldPaceUploads() {
-			paced.gate.paceBytes(paced.ctx, ClassUpload, videoid.ChunkBytes, maxUploadWaitTime)
+			paced.gate.paceBytes(paced.ctx, workclass.Upload, videoid.ChunkBytes, maxUploadWaitTime)
 		}
 	}
 	byteCount, err := paced.body.Read(buffer)

@@ -131,6 +131,7 @@ func (fetch *Fetch) deliverAnswer() {
 	if outcome := fetch.machine.headOutcome; outcome != headUnused && !fetch.machine.isBackground() {
 		fetch.fetcher.headReadCounts[outcome].Inc()
 	}
+	answer.Class = fetch.machine.getJobClass()
 	source := readtrace.SourceReplica
 	if answer.Route.IsCommitted || fetch.machine.verifiedState == stateGather || fetch.machine.verifiedState == stateHead {
 		source = readtrace.SourceRebuild
@@ -224,7 +225,7 @@ func (fetch *Fetch) handleInspection(isAbsent bool) {
 func (fetch *Fetch) StartVerification() {
 	fetch.isVerifying = true
 	chunkRange := &fetch.machine.goal.Request.Range
-	fetch.loop.RunSized((*verificationJob)(fetch), int(chunkRange.GetSizeBytes())+chunkRange.ID.GetManifestBytes())
+	fetch.loop.RunSized((*verificationJob)(fetch), int(chunkRange.GetSizeBytes())+chunkRange.ID.GetManifestBytes(), fetch.machine.getJobClass())
 }
 
 // RunOffLoop implements eventloop.Job.

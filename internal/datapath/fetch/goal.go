@@ -31,6 +31,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -118,6 +119,8 @@ type Answer struct {
 	Route Route
 	// IsRebuilt says that this node has decoded Span as the video's resolver, for a client or a promotion.
 	IsRebuilt bool
+	// Class is that of the fetch at its end, and of further work on Span.
+	Class workclass.Class
 	// Reservation is the gateway's memory for the first chunk of Span. Its one receiver releases it.
 	Reservation Reservation
 	Trace       readtrace.Trace

@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -226,7 +227,7 @@ func checkFaultPoint(t *testing.T, video *testVideo, goal Goal, isQueued bool, f
 		}
 		answer.Release()
 	}
-	if !cluster.fetcher.options.Gate.HasRoom(admission.ClassStarted, 0) {
+	if !cluster.fetcher.options.Gate.HasRoom(workclass.Started, 0) {
 		t.Errorf("faultIndex=%d: the fetch has not left the window", faultIndex)
 	}
 	for queue := range cluster.fetcher.budgets {

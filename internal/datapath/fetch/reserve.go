@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
@@ -13,7 +14,7 @@ func (fetch *Fetch) ReserveBytes(operation admission.Operation) (isGranted bool)
 	options := &fetch.fetcher.options
 	request := &fetch.machine.goal.Request
 	fetch.ticket = admission.Ticket{
-		Class: admission.GetClass(request.Priority, request.IsHot), Operation: operation, Loop: fetch.loop, Task: (*ticketTask)(fetch),
+		Class: admission.GetClass(request), Operation: operation, Loop: fetch.loop, Task: (*ticketTask)(fetch),
 	}
 	fetch.grantedAt = fetch.loop.GetTime()
 	fetch.isTicketQueued = !options.Gate.ReserveBytes(&fetch.ticket)
@@ -39,7 +40,7 @@ func (task *ticketTask) RunOnLoop(loop *eventloop.Loop) {
 func (fetch *Fetch) raiseTicket() {
 	if fetch.isTicketQueued {
 		request := &fetch.machine.goal.Request
-		fetch.fetcher.options.Gate.RaiseClass(&fetch.ticket, admission.GetClass(request.Priority, request.IsHot))
+		fetch.fetcher.options.Gate.RaiseClass(&fetch.ticket, admission.GetClass(request))
 	}
 }
 
@@ -53,7 +54,7 @@ func (fetch *Fetch) TrySpendRetry() bool { return fetch.fetcher.options.Gate.Try
 
 // LacksCores implements driver.
 func (fetch *Fetch) LacksCores() bool {
-	return fetch.fetcher.options.Gate.IsRefusing(admission.ClassUpload)
+	return fetch.fetcher.options.Gate.IsRefusing(workclass.Upload)
 }
 
 // RefundRetry implements driver.

@@ -95,7 +95,7 @@ func (flight *flight) HandleAnswer(loop *eventloop.Loop, answer *fetch.Answer) {
 	answer.MoveTo(&flight.answer)
 	chunkRange := flight.getRange()
 	if flight.isShared && answer.Err == nil && flight.table.options.AcceptAnswer(*chunkRange, &flight.answer) {
-		loop.RunSized((*cacheJob)(flight), int(chunkRange.GetSizeBytes()))
+		loop.RunSized((*cacheJob)(flight), int(chunkRange.GetSizeBytes()), answer.Class)
 		return
 	}
 	flight.finishFlight()

@@ -3,6 +3,7 @@ package flight
 import (
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -52,7 +53,7 @@ func (table *Table) evictOldestLocked() {
 	}
 	unread := wire.ChunkRange{ID: chunkRange.ID, First: oldest.readEnd, Count: chunkRange.GetEnd() - oldest.readEnd}
 	job := &evictionJob{flight: oldest, unread: unread}
-	oldest.loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { loop.RunSized(job, int(unread.GetSizeBytes())) }))
+	oldest.loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { loop.RunSized(job, int(unread.GetSizeBytes()), workclass.Started) }))
 }
 
 // evictionJob moves the unread chunks of a flight to the cache, because a slow or paused client may still come for

@@ -144,7 +144,7 @@ func (resolver *Resolver) getLocalChunkCount(id videoid.ID) int {
 // startReadAhead starts the flights for the chunks from first up to end, as far as the gate admits them without a wait.
 func (resolver *Resolver) startReadAhead(loop *eventloop.Loop, goal fetch.Goal, first, end int) {
 	id := goal.Request.Range.ID
-	class := admission.GetClass(goal.Request.Priority, goal.Request.IsHot)
+	class := admission.GetClass(&goal.Request)
 	for ; first < end; first++ {
 		if resolver.flights.HasChunk(id, first) || resolver.Cache.Contains(id, first) {
 			continue

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/flight"
@@ -48,7 +49,7 @@ func (resolver *Resolver) startResolution(loop *eventloop.Loop, served *servedRe
 	started.waiter.Span.Chunks = started.firstChunk[:0]
 	started.waiter.Span.Owners = started.firstOwner[:0]
 	if requested.Count == 0 || resolver.Cache.Contains(requested.ID, requested.GetEnd()-1) {
-		loop.RunSized((*cacheCopyJob)(started), int(requested.GetSizeBytes()))
+		loop.RunSized((*cacheCopyJob)(started), int(requested.GetSizeBytes()), admission.GetJobClass(&served.Request, true))
 		return
 	}
 	started.startFlights(loop)
@@ -72,7 +73,7 @@ func (resolution *resolution) startFlights(loop *eventloop.Loop) {
 	resolver := resolution.resolver
 	request := &resolution.served.Request
 	requested := &request.Range
-	class := admission.GetClass(request.Priority, request.IsHot)
+	class := admission.GetClass(request)
 	if resolver.shouldRefuse(class, requested) {
 		resolution.sendResponse(loop, wire.ErrOverloaded)
 		return
@@ -97,8 +98,8 @@ func (resolution *resolution) startFlights(loop *eventloop.Loop) {
 }
 
 // shouldRefuse reports whether a request starts a rebuild for a new view, for which this node lacks the cores.
-func (resolver *Resolver) shouldRefuse(class admission.Class, requested *wire.ChunkRange) bool {
-	return class == admission.ClassNewCold && resolver.Gate.IsRefusing(class) &&
+func (resolver *Resolver) shouldRefuse(class workclass.Class, requested *wire.ChunkRange) bool {
+	return class == workclass.NewCold && resolver.Gate.IsRefusing(class) &&
 		!resolver.flights.HasChunk(requested.ID, requested.First) && !resolver.Gate.AdmitRequest(class, requested.ID.GetHash())
 }
 

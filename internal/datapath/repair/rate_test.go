@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 )
 
@@ -27,7 +28,7 @@ func TestNewRateAppliesToWaitingWork(t *testing.T) {
 func TestOnlyExplicitRateLimitsRebuilds(t *testing.T) {
 	for bytesPerSecond, expected := range map[int64]time.Duration{0: 0, defaultBytesPerSecond: 10 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			repairer := &Repairer{Options: Options{Pacer: admission.NewPacer(admission.ClassBackground, func() time.Duration { return 0 })}}
+			repairer := &Repairer{Options: Options{Pacer: admission.NewPacer(workclass.Background, func() time.Duration { return 0 })}}
 			repairer.SetRate(bytesPerSecond)
 			startedAt := time.Now()
 			repairer.waitForRebuildBudget(t.Context(), 1, 10*defaultBytesPerSecond)

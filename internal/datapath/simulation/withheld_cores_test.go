@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -76,7 +76,7 @@ func measureReadsWithSlowNode(t *testing.T, slowdownFactor int) (measurement rea
 			<-hasRun
 			err := wire.ErrOverloaded
 			// The HTTP handler, which the simulation lacks, makes this call for each uncached view.
-			if subject == hot || dataPath.Gate.AdmitRequest(admission.ClassHot, subject.id.GetHash()) {
+			if subject == hot || dataPath.Gate.AdmitRequest(workclass.Hot, subject.id.GetHash()) {
 				err = cluster.readVideo(gateway, subject)
 			}
 			cluster.withLock(func() {

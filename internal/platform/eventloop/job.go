@@ -1,13 +1,6 @@
 package eventloop
 
-import (
-	"runtime"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"github.com/coralreel/coralreel/internal/platform/workers"
-)
+import "github.com/coralreel/coralreel/internal/core/workclass"
 
 // Job runs RunOffLoop on a worker, and then RunOnLoop. The worker owns the job's fields and buffers until then.
 type Job interface {
@@ -31,6 +24,8 @@ const (
 type runningJob struct {
 	job            Job
 	loop           *Loop
+	class          workclass.Class
+	queuedAt       Instant
 	previous, next *runningJob
 	run            func() // runOffLoop, bound once
 }
@@ -58,10 +53,15 @@ func (list *jobList) getOldest(kind JobKind) *runningJob {
 	return nil
 }
 
-// StartJob never blocks.
-func (loop *Loop) StartJob(job Job, kind JobKind) {
+// StartJob never blocks. A job of JobBytes gets the class workclass.Hot.
+func (loop *Loop) StartJob(job Job, kind JobKind) { loop.startJob(job, kind, workclass.Hot) }
+
+// StartByteJob is StartJob with JobBytes. The job waits for those of lower classes.
+func (loop *Loop) StartByteJob(job Job, class workclass.Class) { loop.startJob(job, JobBytes, class) }
+
+func (loop *Loop) startJob(job Job, kind JobKind, class workclass.Class) {
 	running := loop.newRunningJob()
-	running.job = job
+	running.job, running.class, running.queuedAt = job, class, loop.now
 	running.next = &loop.jobs.heads[kind]
 	running.previous = running.next.previous
 	running.previous.next = running
@@ -80,10 +80,10 @@ func (loop *Loop) StartJob(job Job, kind JobKind) {
 // StartWorker is StartJob with JobLong for work without a completion, whose end therefore wakes no loop.
 func (loop *Loop) StartWorker(run func()) { loop.group.workers.Go(run) }
 
-// RunSized is StartJob with JobBytes, except that up to MaxInlineBytes job.RunOffLoop runs before it returns.
-func (loop *Loop) RunSized(job Job, sizeBytes int) {
+// RunSized is StartByteJob, except that up to MaxInlineBytes job.RunOffLoop runs before it returns.
+func (loop *Loop) RunSized(job Job, sizeBytes int, class workclass.Class) {
 	if sizeBytes > MaxInlineBytes {
-		loop.StartJob(job, JobBytes)
+		loop.StartByteJob(job, class)
 		return
 	}
 	job.RunOffLoop()
@@ -113,67 +113,4 @@ func (running *runningJob) RunOnLoop(loop *Loop) {
 	running.next.previous = running.previous
 	loop.jobs.unused = append(loop.jobs.unused, running)
 	job.RunOnLoop(loop)
-}
-
-// jobQueue lets one worker run a turn's jobs in a row, on a warm stack. While jobs wait, one more worker is always
-// starting, so a job that blocks delays no other, and free processors take their share.
-type jobQueue struct {
-	workers *workers.Pool
-	// yielder, if set, limits the workers to GOMAXPROCS. When that many run, one yields after each yieldInterval.
-	yielder       *yielder
-	unyieldedTime atomic.Int64 // of the jobs since the latest yield
-
-	mutex       sync.Mutex
-	jobs        queue[*runningJob]
-	workerCount int
-	isStarting  bool // a worker has yet to take its first job
-}
-
-func (queue *jobQueue) addJob(running *runningJob) {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	queue.jobs.pushLast(running)
-	queue.startWorkerLocked()
-}
-
-func (queue *jobQueue) isFullLocked() bool {
-	return queue.yielder != nil && queue.workerCount >= runtime.GOMAXPROCS(0)
-}
-
-func (queue *jobQueue) startWorkerLocked() {
-	if queue.isStarting || queue.jobs.isEmpty() || queue.isFullLocked() {
-		return
-	}
-	queue.isStarting = true
-	queue.workerCount++
-	queue.workers.Go(queue.runJobs)
-}
-
-func (queue *jobQueue) runJobs() {
-	queue.mutex.Lock()
-	queue.isStarting = false
-	for !queue.jobs.isEmpty() {
-		running := queue.jobs.popFirst()
-		queue.startWorkerLocked()
-		isFull := queue.isFullLocked()
-		queue.mutex.Unlock()
-		if isFull {
-			queue.runAndYield(running)
-		} else {
-			running.runOffLoop()
-		}
-		queue.mutex.Lock()
-	}
-	queue.workerCount--
-	queue.mutex.Unlock()
-}
-
-func (queue *jobQueue) runAndYield(running *runningJob) {
-	startedAt := time.Now()
-	running.runOffLoop()
-	if queue.unyieldedTime.Add(int64(time.Since(startedAt))) >= int64(yieldInterval) {
-		queue.unyieldedTime.Store(0)
-		queue.yielder.waitForRuntimePoll()
-		runtime.Gosched()
-	}
 }

@@ -22,6 +22,8 @@ type Sample struct {
 	Elapsed, BusyTime     time.Duration
 	// MinQueueTime is the shortest wait of the oldest event of a turn. It is 0 if the loop has run out of work.
 	MinQueueTime time.Duration
+	// JobQueueTime is the wait so far of the oldest job of JobBytes that works for a viewer.
+	JobQueueTime time.Duration
 }
 
 type sampler struct {
@@ -53,6 +55,7 @@ func (loop *Loop) reportSample() {
 	sample := Sample{
 		LoopIndex: loop.index, EventCount: state.eventCount,
 		Elapsed: loop.now - state.startedAt, BusyTime: state.busyTime, MinQueueTime: state.minQueueTime,
+		JobQueueTime: group.byteJobs.getWaitTime(loop.now),
 	}
 	*state = sampler{startedAt: loop.now, minQueueTime: never, hasReportedStandingQueue: sample.MinQueueTime > time.Millisecond}
 	if group.options.ObserveSample != nil {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
@@ -36,6 +37,7 @@ type connection struct {
 	// The read side belongs to the socket's loop, or to a receiveJob while isInJob.
 	receiver          receiver
 	input             decoder
+	inputClass        workclass.Class // orders the receiveJob among other jobs
 	receiveErr        error
 	progressAt        instant // when the latest part of an incomplete large message arrived, or 0
 	isInJob, hasEnded bool

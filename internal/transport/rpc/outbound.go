@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -46,6 +47,9 @@ type outbound struct {
 
 func newOutbound(owner *peer, class Class, now instant) *outbound {
 	created := &outbound{connection: newConnection(owner.transport), peer: owner, class: class, usedAt: now, lastReceivedAt: now}
+	if class == ClassBulk {
+		created.inputClass = workclass.Started
+	}
 	created.enqueueControl(header{frameType: framePing, epoch: owner.transport.incarnation}) // It precedes every request.
 	return created
 }

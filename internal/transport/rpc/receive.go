@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
@@ -45,7 +46,7 @@ func (connection *connection) finishSlice(loop *eventloop.Loop) {
 	switch err := connection.receiveErr; {
 	case err == nil:
 		connection.isInJob = true
-		loop.StartJob((*receiveJob)(connection), eventloop.JobBytes)
+		loop.StartByteJob((*receiveJob)(connection), max(connection.inputClass, workclass.Hot))
 	case errors.Is(err, eventloop.ErrWouldBlock):
 		connection.session.socket.Watch()
 	default:

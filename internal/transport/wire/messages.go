@@ -109,6 +109,8 @@ type ReadChunksRequest struct {
 	// RemainingTime is how much longer the sender waits for the response, or 0 if that is unknown.
 	RemainingTime time.Duration
 	WantsTrace    bool
+	// IsBatch says that only batch reads wait for Range. Release 0.6.0 ignores it.
+	IsBatch bool
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.
