@@ -24,6 +24,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [When a node counts without having pulled from a quorum](synced-without-a-quorum.md)
 - [Erasing deleted bytes](erasure.md)
 - [Pins replicate like tombstones](replicated-pins.md)
+- [Blocks, and deletes that can be undone: designed, not built](blocking.md)
 - [Current copies, and restores over existing files](copied-directories.md)
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)
 - [Writes that need a slow holder](slow-holders-of-writes.md)

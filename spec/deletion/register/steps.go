@@ -1,0 +1,236 @@
+package register
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/coralreel/coralreel/spec/statespace"
+)
+
+type step = statespace.Step[state]
+
+func (model Model) buildSpace() statespace.Space[state] {
+	space := statespace.Space[state]{
+		Initial:   state{permittedFlags: [2]flagSet{blockedField: newFlagSet(false), deletedField: newFlagSet(true)}},
+		Steps:     model.listFaultSteps(),
+		Normalize: model.normalizeState,
+	}
+	for index, operation := range model.Operations {
+		name := fmt.Sprintf("%s#%d", operation, index)
+		space.Steps = slices.Concat(space.Steps, model.listCoordinatorSteps(name, index), model.listMessageSteps(name, index))
+	}
+	return space
+}
+
+func (model Model) listCoordinatorSteps(name string, index int) (steps []step) {
+	for ballot := uint8(1); int(ballot) <= len(model.Operations); ballot++ {
+		steps = append(steps, statespace.NewStep(fmt.Sprintf("%s starts with ballot %d", name, ballot),
+			func(current *state) bool {
+				return current.requests[index].phase == unstarted && current.usedBallots&(1<<ballot) == 0
+			},
+			func(next *state) {
+				next.requests[index] = request{phase: preparing, ballot: ballot}
+				if model.Operations[index] == Purge {
+					next.requests[index] = request{phase: purging}
+				}
+				if model.IsReduced && len(model.Operations) == maxRequestCount {
+					next.usedBallots |= 1 << ballot
+				}
+				model.recordStart(next, index)
+			}))
+	}
+	return append(steps,
+		statespace.NewStep(name+" repeats its phase under the new map",
+			func(current *state) bool {
+				return current.requests[index].isRunning() && current.requests[index].groupVersion < current.groupVersion
+			},
+			func(next *state) {
+				next.requests[index].groupVersion = next.groupVersion
+				next.requests[index].votes = 0
+			}),
+		statespace.NewStep(name+" ends its phase",
+			func(current *state) bool { return model.hasQuorum(current, index) },
+			func(next *state) { model.endPhase(next, index) }),
+		statespace.NewStep(name+" fails",
+			func(current *state) bool { return current.requests[index].isRunning() },
+			func(next *state) {
+				next.requests[index].hasFailed = true
+				if model.hasGuard(FailedRequestStops) {
+					next.requests[index].phase = ended
+				}
+			}))
+}
+
+func (model Model) hasQuorum(current *state, index int) bool {
+	coordinator := current.requests[index]
+	voteCount := coordinator.votes.countSlots()
+	switch {
+	case coordinator.phase == preparing && !model.hasGuard(PrepareNeedsDurableSet),
+		coordinator.phase == accepting && !model.hasGuard(AcceptNeedsDurableSet):
+		return voteCount >= model.getReadQuorumCount()
+	case coordinator.phase == accepting && coordinator.proposed.deletion == expired && !model.hasGuard(TombstoneNeedsOwnVotes):
+		return !slices.ContainsFunc(current.candidates[:model.CandidateCount], func(holder candidate) bool {
+			return holder.accepted != coordinator.proposed
+		})
+	default:
+		return voteCount >= durableCount
+	}
+}
+
+func (model Model) endPhase(next *state, index int) {
+	coordinator := &next.requests[index]
+	coordinator.votes = 0
+	switch coordinator.phase {
+	case preparing:
+		model.proposeValue(next, index)
+	case accepting:
+		model.completeWrite(next, index, coordinator.proposed.value)
+	default:
+		next.isPurged = true
+		coordinator.phase = ended
+	}
+}
+
+func (model Model) proposeValue(next *state, index int) {
+	coordinator := &next.requests[index]
+	read := coordinator.highest.value
+	changed := model.applyOperation(model.Operations[index], read)
+	coordinator.highest = proposal{}
+	next.hasDelayedErasure = next.hasDelayedErasure || model.Operations[index] == Expire && changed.deletion == due
+	if changed == read && !model.hasGuard(UnchangedValueIsWritten) || changed.deletion == expired && !model.hasGuard(TombstoneFollowsAccept) {
+		model.completeWrite(next, index, changed)
+		return
+	}
+	coordinator.phase = accepting
+	coordinator.proposed = proposal{coordinator.ballot, changed}
+}
+
+// completeWrite makes every request that has written an expired value go on to the tombstone. A client then gets 410.
+func (model Model) completeWrite(next *state, index int, written value) {
+	coordinator := &next.requests[index]
+	coordinator.phase = ended
+	if written.deletion != expired {
+		model.recordAcknowledgement(next, index)
+		return
+	}
+	next.hasExpiryWon = true
+	if !model.IsReduced {
+		*coordinator = request{phase: purging, groupVersion: coordinator.groupVersion, proposed: coordinator.proposed}
+	}
+}
+
+func (model Model) listMessageSteps(name string, index int) (steps []step) {
+	for slot := range model.CandidateCount {
+		steps = append(steps,
+			statespace.NewStep(fmt.Sprintf("candidate %d votes for %s", slot, name),
+				func(current *state) bool { return model.canVote(current, index, slot) },
+				func(next *state) { model.storeVote(next, index, slot) }),
+			statespace.NewStep(fmt.Sprintf("the value of %s reaches candidate %d without a vote", name, slot),
+				func(current *state) bool {
+					return current.requests[index].proposed.ballot > current.candidates[slot].accepted.ballot
+				},
+				func(next *state) { next.candidates[slot].mergeProposal(next.requests[index].proposed) }))
+	}
+	return steps
+}
+
+// getHolder returns the node that has slot in the map of groupVersion.
+func (current *state) getHolder(slot int, groupVersion uint8) *candidate {
+	if slot == 0 && groupVersion < current.groupVersion {
+		return &current.candidates[previousIndex]
+	}
+	return &current.candidates[slot]
+}
+
+func (model Model) canVote(current *state, index, slot int) bool {
+	coordinator := &current.requests[index]
+	holder := current.getHolder(slot, coordinator.groupVersion)
+	switch {
+	case !coordinator.isRunning() || coordinator.groupVersion < holder.groupVersion && model.hasGuard(VoteChecksGroupVersion):
+		return false
+	case coordinator.phase == purging:
+		return !holder.isUnsynced || !model.hasGuard(PurgeCountsOnlySynced)
+	case holder.hasTombstone && model.hasGuard(TombstoneRefusesVotes), holder.isUnsynced && model.hasGuard(UnsyncedDoesNotVote):
+		return false
+	case coordinator.phase == accepting:
+		return coordinator.ballot >= holder.promisedBallot || !model.hasGuard(AcceptChecksPromise)
+	default:
+		// Two durable sets intersect, so the strict comparison gives each ballot to at most one request.
+		return coordinator.ballot > holder.promisedBallot || coordinator.ballot == holder.promisedBallot && !model.hasGuard(PrepareNeedsHigherBallot)
+	}
+}
+
+func (model Model) storeVote(next *state, index, slot int) {
+	coordinator := &next.requests[index]
+	holder := next.getHolder(slot, coordinator.groupVersion)
+	holder.groupVersion = max(holder.groupVersion, coordinator.groupVersion)
+	coordinator.votes |= 1 << slot
+	switch coordinator.phase {
+	case preparing:
+		coordinator.highest = mergeProposals(coordinator.highest, holder.accepted)
+		if model.hasGuard(PrepareStoresPromise) {
+			holder.promisedBallot = coordinator.ballot
+		}
+	case accepting:
+		holder.mergeProposal(coordinator.proposed)
+	default:
+		holder.storeTombstone()
+	}
+}
+
+func (model Model) listFaultSteps() (steps []step) {
+	if !model.hasGuard(RecordIsNeverEvicted) {
+		steps = append(steps, statespace.NewStep("candidate 0 evicts a record that hides nothing",
+			func(current *state) bool { return current.candidates[0].accepted.value == value{deletion: undeleted} },
+			func(next *state) { next.candidates[0] = candidate{groupVersion: next.candidates[0].groupVersion} }))
+	}
+	if model.Fault == NoFault {
+		return steps
+	}
+	name := map[Fault]string{Replacement: "candidate 0 is replaced", RecordLoss: "candidate 0 loses its record"}[model.Fault]
+	steps = append(steps, statespace.NewStep(name, func(current *state) bool { return !current.hasHadFault }, model.injectFault))
+	for slot := range model.CandidateCount {
+		if slot > 0 || model.Fault == Replacement {
+			steps = append(steps, statespace.NewStep(fmt.Sprintf("candidate 0 pulls from the first holder of slot %d", slot),
+				model.canPull, func(next *state) { model.pullRecord(next, slot) }))
+		}
+	}
+	return steps
+}
+
+func (model Model) injectFault(next *state) {
+	next.hasHadFault = true
+	if model.Fault == Replacement {
+		next.candidates[previousIndex] = next.candidates[0]
+		next.groupVersion++
+	}
+	next.candidates[0] = candidate{isUnsynced: true, groupVersion: next.groupVersion}
+}
+
+// canPull lets a candidate that has lost a record wait until every phase that counts its earlier vote has ended.
+func (model Model) canPull(current *state) bool {
+	if model.Fault == RecordLoss && model.hasGuard(PullAfterLossAwaitsTimeout) &&
+		slices.ContainsFunc(current.requests[:], func(coordinator request) bool { return coordinator.votes&1 != 0 }) {
+		return false
+	}
+	return current.candidates[0].isUnsynced
+}
+
+// pullRecord is one call of a tombstone round. Like every call, it gives its receiver the caller's map.
+func (model Model) pullRecord(next *state, slot int) {
+	puller := &next.candidates[0]
+	source := next.getHolder(slot, 0)
+	source.groupVersion = next.groupVersion
+	puller.mergeProposal(source.accepted)
+	if model.hasGuard(PullCopiesPromise) {
+		puller.promisedBallot = max(puller.promisedBallot, source.promisedBallot)
+	}
+	if source.hasTombstone || puller.hasTombstone {
+		puller.storeTombstone()
+	}
+	next.pulledSlots |= 1 << slot
+	if next.pulledSlots.countSlots() >= model.getReadQuorumCount() {
+		puller.isUnsynced = false
+		next.pulledSlots = 0
+	}
+}
