@@ -8,7 +8,7 @@ import (
 
 // ConfirmNotDeleted returns nil only if no Delete of the video returned before the call. Stat can lag behind
 // a deletion by 5 s, and for longer in an isolated region, where this call fails instead. It does not check that
-// the video is readable. It needs the admin token, or a gateway token for a video of the S3 gateway.
+// the video is readable. It needs a list or admin token, or a gateway token for a video of the S3 gateway.
 func (c *Client) ConfirmNotDeleted(ctx context.Context, id string) error {
 	parsedID, err := parseID(id)
 	if err != nil {

@@ -24,7 +24,7 @@ const (
 type Part = videoid.Part
 
 // List iterates over all durable videos, fetching a page at a time. An error is
-// the last element. It needs the admin token.
+// the last element. It needs a list or admin token.
 func (c *Client) List(ctx context.Context) iter.Seq2[Video, error] {
 	return c.ListPart(ctx, Part{})
 }

@@ -13,7 +13,7 @@ import (
 const minVerifiedBytesPerSecond = 1 << 20
 
 // VerifyVideo returns nil once the cluster has read every byte of a video back from its disks. Unlike Stat, it so finds
-// damage that no node has noticed. It needs the upload token. It skips the nodes of release 0.4.0.
+// damage that no node has noticed. It needs an upload or list token. It skips the nodes of release 0.4.0.
 func (c *Client) VerifyVideo(ctx context.Context, id string) error {
 	parsedID, err := parseID(id)
 	if err != nil {

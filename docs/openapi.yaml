@@ -45,6 +45,7 @@ paths:
       tags: [admin]
       servers: &admin [{url: "http://127.0.0.1:7001", description: Admin listener}]
       summary: List all durable videos
+      security: [{listToken: []}, {adminToken: []}]
       parameters: &pageParameters
         - {name: cursor, in: query, description: The next_cursor of the previous page, allowEmptyValue: true, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
@@ -155,6 +156,7 @@ paths:
       tags: [admin]
       servers: *admin
       summary: List all deleted videos
+      security: [{listToken: []}, {adminToken: []}]
       parameters: *pageParameters
       responses: *pageResponses
 
@@ -191,7 +193,7 @@ paths:
       operationId: verifyVideo
       tags: [video]
       summary: Read the whole video back from the disks, without sending it
-      security: [{uploadToken: []}, {adminToken: []}]
+      security: [{uploadToken: []}, {listToken: []}, {adminToken: []}]
       responses:
         "204":
           description: A whole replica, or enough whole fragments, are intact on their devices
@@ -335,7 +337,7 @@ paths:
       operationId: confirmNotDeleted
       tags: [video]
       summary: Ask a quorum whether a delete of the video was acknowledged before this request
-      security: [{gatewayToken: []}, {adminToken: []}]
+      security: [{gatewayToken: []}, {listToken: []}, {adminToken: []}]
       responses:
         "204": {description: No delete was acknowledged}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -429,6 +431,7 @@ paths:
       tags: [video, admin]
       servers: [*public, {url: "http://127.0.0.1:7001", description: Admin listener}]
       summary: List the URLs of all nodes
+      security: [{listToken: []}, {adminToken: []}]
       responses:
         "200":
           description: The nodes that have not been removed
@@ -757,6 +760,7 @@ components:
     adminToken: {type: http, scheme: bearer, description: A line of admin.tokens}
     uploadToken: {type: http, scheme: bearer, description: A line of upload.tokens}
     deleteToken: {type: http, scheme: bearer, description: A line of delete.tokens}
+    listToken: {type: http, scheme: bearer, description: "A line of list.tokens. It changes nothing, but can read every video, because an ID is a credential"}
     gatewayToken: {type: http, scheme: bearer, description: "A line of gateway.tokens, valid only for videos of the S3 gateway"}
     signedURL: {type: apiKey, in: query, name: signature, description: From POST /v1/upload-urls}
 

@@ -38,7 +38,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Copy every video to a directory, for backup or for import",
 		Long: `Copy every video to DIRECTORY, as one verified file named after its ID, and record
-the ID of every deleted video. It needs the admin token.
+the ID of every deleted video. It needs a list or admin token.
 
 Run it again to resume or to update the export: it verifies the files that exist,
 downloads the missing and the damaged ones, and moves those of deleted videos to

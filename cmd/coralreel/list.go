@@ -14,8 +14,8 @@ func newListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "Print the ID of every durable video",
 		Long: `Print the ID of every durable video, one per line; --json adds its size, content
-type and creation time. It needs the admin token. The list is complete only if
-the exit code is 0.`,
+type and creation time. It needs a list or admin token. The list is complete
+only if the exit code is 0.`,
 		Example: `  coralreel list | wc -l
   coralreel list --json | jq -r 'select(.size_bytes > 50e6).id'`,
 		Args: cobra.NoArgs,

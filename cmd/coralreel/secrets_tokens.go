@@ -18,10 +18,10 @@ func newIssueTokenCommand(flags *secretsFlags) *cobra.Command {
 as their caller. It is valid on each node that has reloaded its credentials.`,
 		Example: "  coralreel secrets issue-token moderation --kind delete > moderation.token",
 	}
-	kind := command.Flags().String("kind", "", "the `KIND` of token: admin, upload, delete or gateway")
+	kind := command.Flags().String("kind", "", "the `KIND` of token: admin, upload, delete, gateway or list")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if *kind == "" {
-			return newUsageError("--kind is required: admin, upload, delete or gateway")
+			return newUsageError("--kind is required: admin, upload, delete, gateway or list")
 		}
 		var token string
 		issued, err := provision.RotateSecrets(flags.outputDirectory, func(authority *secrets.Authority) (err error) {

@@ -37,6 +37,7 @@ type apiCall struct {
 	id, query, body string
 	header          http.Header
 	lacksToken      bool
+	tokenKind       string
 }
 
 func newAPIChecker(t *testing.T, cluster *testcluster.Cluster) *apiChecker {
@@ -72,7 +73,7 @@ func (checker *apiChecker) buildRequest(route *routers.Route, call apiCall) test
 	}
 	maps.Copy(request.Header, call.header)
 	if needsToken(route.Operation) && !call.lacksToken {
-		request.Token = checker.cluster.GetToken("admin")
+		request.Token = checker.cluster.GetToken(cmp.Or(call.tokenKind, "admin"))
 	}
 	return request
 }
@@ -147,6 +148,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	token := filepath.Base(decodeField(t, checker.call("createReadURL", http.StatusCreated, apiCall{body: idBody}), "url"))
 	checker.call("readPrivateVideo", http.StatusOK, apiCall{id: token})
 	checker.call("readPrivateVideo", http.StatusUnauthorized, apiCall{id: id})
+	checker.checkListToken(id)
 	checker.call("releaseVideo", http.StatusNoContent, apiCall{id: id})
 	checker.call("deleteVideo", http.StatusNoContent, apiCall{id: id})
 	for operationID, route := range checker.routes {
@@ -167,6 +169,28 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	for operationID := range checker.routes {
 		if !checker.succeeded[operationID] {
 			t.Errorf("no request to operationID=%s succeeded", operationID)
+		}
+	}
+}
+
+// checkListToken sends a list token to every operation that needs a token. Only those of an export accept it.
+func (checker *apiChecker) checkListToken(id string) {
+	acceptedStatuses := map[string]int{
+		"listVideos": http.StatusOK, "listTombstones": http.StatusOK, "discoverNodes": http.StatusOK,
+		"verifyVideo": http.StatusNoContent, "confirmNotDeleted": http.StatusNoContent,
+	}
+	hasListToken := func(requirement openapi3.SecurityRequirement) bool {
+		_, exists := requirement["listToken"]
+		return exists
+	}
+	for operationID, route := range checker.routes {
+		if !needsToken(route.Operation) {
+			continue
+		}
+		checker.call(operationID, cmp.Or(acceptedStatuses[operationID], http.StatusUnauthorized), apiCall{id: id, tokenKind: "list"})
+		isDocumented := route.Operation.Security != nil && slices.ContainsFunc(*route.Operation.Security, hasListToken)
+		if isDocumented != (acceptedStatuses[operationID] != 0) {
+			checker.t.Errorf("operationID=%s: docs/openapi.yaml has listToken=%t", operationID, isDocumented)
 		}
 	}
 }

@@ -1,5 +1,6 @@
 // Package admin serves the operator's HTTP API, which docs/admin-api.md describes. Everything but
-// /metrics and the dashboard's static files needs the admin token. Client is its Go client.
+// /metrics and the dashboard's static files needs the admin token, or a list token for a listing.
+// Client is its Go client.
 package admin
 
 import (
@@ -9,7 +10,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
-	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +32,7 @@ type Options struct {
 	Membership   *membership.Agent
 	Signer       *videoid.Signer
 	IsAdminToken func(token string) bool
+	IsListToken  func(token string) bool // authorizes listTokenPatterns; defaults to IsAdminToken
 	Metrics      prometheus.Gatherer
 	Audit        *audit.Log   // may be nil
 	CheckFence   func() error // as in datapath.Options; may be nil
@@ -44,6 +45,9 @@ type server struct {
 
 // NewHandler returns the handler of the admin listener.
 func NewHandler(options Options) http.Handler {
+	if options.IsListToken == nil {
+		options.IsListToken = options.IsAdminToken
+	}
 	server := server{Options: options, statuses: workers.NewSharedResult(options.collectStatus)}
 	protected := http.NewServeMux()
 	protected.Handle("GET /v1/status", gzhttp.GzipHandler(http.HandlerFunc(server.serveStatus)))
@@ -74,7 +78,7 @@ func NewHandler(options Options) http.Handler {
 	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	public.Handle("GET "+dashboard.Path, dashboard.NewHandler(func() string { return server.describeSelf().URL }))
 	public.HandleFunc("GET "+strings.TrimSuffix(dashboard.Path, "/"), redirectToDashboard)
-	api := server.auditChanges(protected, server.requireToken(server.refuseIfFenced(protected)))
+	api := server.auditRequests(protected, server.requireToken(protected, server.refuseIfFenced(protected)))
 	public.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/" && strings.Contains(request.Header.Get("Accept"), "text/html") {
 			redirectToDashboard(writer, request)
@@ -113,23 +117,6 @@ func refuseUnmatched(writer http.ResponseWriter, request *http.Request, routes *
 func (server server) describeSelf() DiscoveredNode {
 	view := server.Node.Network.GetView()
 	return describeNode(view.Map, view.Nodes[view.Self])
-}
-
-func (server server) requireToken(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !server.IsAdminToken(httputil.GetBearerToken(request.Header.Get("Authorization"))) {
-			if request.ContentLength != 0 {
-				writer.Header().Set("Connection", "close") // Otherwise net/http first waits for the body, beyond the write deadline.
-			}
-			httputil.WriteProblem(writer, http.StatusUnauthorized,
-				"missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
-			return
-		}
-		// An import may take longer than anonymousTimeout. Only a test recorder lacks deadlines.
-		controller := http.NewResponseController(writer)
-		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
-		next.ServeHTTP(writer, request)
-	})
 }
 
 // refuseIfFenced keeps a former process, whose records no peer can find, from answering for its node.

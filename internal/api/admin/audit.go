@@ -12,9 +12,11 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-// auditActions names the changes, by the pattern of their route or, under /v1/cluster/, by their method and path.
+// auditActions names the changes and the listing of videos, whose IDs are credentials. Its keys are the patterns of
+// routes or, under /v1/cluster/, methods and paths.
 // Any other request that is not a read has the action "unknown", so a new route cannot escape the log.
 var auditActions = map[string]string{
+	"GET /v1/videos":              "list",
 	"PUT /v1/tombstones/{id}":     "delete",
 	"PUT /v1/videos/{id}":         "import",
 	"POST /v1/videos/{id}/demote": "demote",
@@ -25,14 +27,15 @@ var auditActions = map[string]string{
 	"POST /v1/cluster/upgrade":    protocol.ActionUpgrade,
 }
 
-// auditChanges records the response to each change. Its handler finds the operation with audit.GetOperation.
-func (server server) auditChanges(routes *http.ServeMux, next http.Handler) http.Handler {
+// auditRequests records the response to each change and listing. Its handler finds the operation with audit.GetOperation.
+func (server server) auditRequests(routes *http.ServeMux, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet || request.Method == http.MethodHead || request.Method == http.MethodOptions {
+		_, pattern := routes.Handler(request)
+		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.Method == http.MethodOptions
+		if isRead && auditActions[pattern] == "" {
 			next.ServeHTTP(writer, request)
 			return
 		}
-		_, pattern := routes.Handler(request)
 		action := cmp.Or(auditActions[pattern], auditActions[request.Method+" "+request.URL.Path], "unknown")
 		operation := server.Audit.NewHTTPOperation(action, request)
 		operation.AddField("video", findVideoLabel(request.URL.Path))

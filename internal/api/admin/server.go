@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// anonymousTimeout bounds the reading of a request, and the writing of its response. The admin token lifts it.
+	// anonymousTimeout bounds the reading of a request, and the writing of its response. A valid token lifts it.
 	anonymousTimeout = 10 * time.Second
 	idleTimeout      = time.Minute
 	maxHeaderBytes   = 16 << 10

@@ -12,7 +12,7 @@ const confirmationSuffix = "/confirmation"
 // cache answers it.
 func (server *Server) handleConfirmation(request *http.Request) (response, error) {
 	name := strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], confirmationSuffix)
-	id, err := server.authorizeChange(request, name, server.options.IsAdminToken, "admin")
+	id, err := server.authorizeChange(request, name, server.options.IsListToken, "list or admin")
 	if err != nil {
 		return response{}, err
 	}

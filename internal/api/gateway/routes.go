@@ -160,7 +160,7 @@ func newJSONResponse(status int, value any) (response, error) {
 }
 
 func (server *Server) handleDiscovery(request *http.Request) (response, error) {
-	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
+	if err := checkToken(request, server.options.IsListToken, "list or admin"); err != nil {
 		return response{}, err
 	}
 	return newJSONResponse(http.StatusOK, server.options.GetDiscovery())

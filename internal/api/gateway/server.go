@@ -45,11 +45,13 @@ const (
 type Options struct {
 	Backend Backend
 	Signer  *videoid.Signer
-	// IsUploadToken authorizes uploads and upload URLs; IsAdminToken authorizes discovery.
+	// IsUploadToken authorizes uploads and upload URLs; IsAdminToken authorizes every request.
 	IsUploadToken, IsAdminToken func(token string) bool
 	// IsDeleteToken authorizes deletes. IsGatewayToken authorizes uploads, demotions and deletes of the videos
 	// of coralreel-s3. Both default to IsAdminToken.
 	IsDeleteToken, IsGatewayToken func(token string) bool
+	// IsListToken authorizes discovery, verifications and confirmations, which an export needs. It defaults to IsAdminToken.
+	IsListToken func(token string) bool
 	// DemoteVideo moves a video to the cold tier, unless it is pinned. If it is nil, that path does not exist.
 	DemoteVideo func(ctx context.Context, id videoid.ID) error
 	// ConfirmNotDeleted fails unless a read quorum has no tombstone of a video. If it is nil, that path does not exist.
@@ -118,6 +120,9 @@ func NewServer(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.IsDeleteToken == nil {
 		options.IsDeleteToken = options.IsAdminToken
+	}
+	if options.IsListToken == nil {
+		options.IsListToken = options.IsAdminToken
 	}
 	if options.IsGatewayToken == nil {
 		options.IsGatewayToken = options.IsAdminToken

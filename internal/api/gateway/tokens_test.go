@@ -15,6 +15,7 @@ func TestScopedTokens(t *testing.T) {
 		UploadURLKey:      []byte("key"),
 		IsDeleteToken:     func(token string) bool { return token == "delete-token" },
 		IsGatewayToken:    func(token string) bool { return token == "gateway-token" },
+		IsListToken:       func(token string) bool { return token == "list-token" },
 		DemoteVideo:       func(context.Context, videoid.ID) error { return nil },
 		ConfirmNotDeleted: func(context.Context, videoid.ID) error { return nil },
 	})
@@ -32,11 +33,12 @@ func TestScopedTokens(t *testing.T) {
 			}
 			return actual
 		}
-		for _, kind := range []string{"upload", "delete", "gateway"} {
+		for _, kind := range []string{"upload", "delete", "gateway", "list"} {
 			sendAs(kind, allowedKinds.upload, http.MethodPost, videosPath, "first")
 			path := sendAs(allowedKinds.upload, allowedKinds.upload, http.MethodPost, videosPath, kind).Header.Get("Location")
 			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+demotionSuffix, "")
-			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+confirmationSuffix, "")
+			sendAs(kind, allowedKinds.demotion+" list", http.MethodPost, path+confirmationSuffix, "")
+			sendAs(kind, "upload list", http.MethodGet, path+verificationSuffix, "")
 			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+derivedIDsSuffix, "")
 			sendAs(kind, allowedKinds.deletion, http.MethodDelete, path+"?force_s3=true", "")
 		}

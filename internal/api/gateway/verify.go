@@ -11,7 +11,10 @@ const verificationSuffix = "/verification"
 
 // handleVerification needs a token, because it makes the disks read a whole video. It has no backendTimeout for the same reason.
 func (server *Server) handleVerification(request *http.Request) (response, error) {
-	if err := checkToken(request, server.options.IsUploadToken, "upload"); err != nil {
+	isValid := func(token string) bool {
+		return server.options.IsUploadToken(token) || server.options.IsListToken(token)
+	}
+	if err := checkToken(request, isValid, "list or upload"); err != nil {
 		return response{}, err
 	}
 	id, err := server.authenticateID([]byte(strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], verificationSuffix)))

@@ -148,6 +148,11 @@ func (credentials *Credentials) IsGatewayToken(token string) bool {
 	return credentials.isScopedToken(GatewayTokensFile, token)
 }
 
+// IsListToken reports whether token is a valid list token or admin token.
+func (credentials *Credentials) IsListToken(token string) bool {
+	return credentials.isScopedToken(listTokensFile, token)
+}
+
 func (credentials *Credentials) isScopedToken(fileName, token string) bool {
 	return containsToken(credentials.current.Load().tokens[fileName], token) || credentials.IsAdminToken(token)
 }

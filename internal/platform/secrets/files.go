@@ -12,6 +12,7 @@
 //	upload.tokens  yes        yes          the same
 //	delete.tokens  at times   at times     the same; a cluster from before release 0.5.0 may lack it
 //	gateway.tokens at times   at times     likewise
+//	list.tokens    at times   at times     the same; a cluster from release 0.6.0 or earlier may lack it
 //	read-url.keys  at times   at times     likewise: the current, the next and the previous key of read URLs
 //	process.crt    no         yes          PEM certificate; its common name is the process name
 //	process.key    no         yes          PEM PKCS #8 key of that certificate
@@ -44,6 +45,7 @@ const (
 	adminTokensFile   = "admin.tokens"
 	uploadTokensFile  = "upload.tokens"
 	deleteTokensFile  = "delete.tokens"
+	listTokensFile    = "list.tokens"
 	certificateFile   = "process.crt"
 	keyFile           = "process.key"
 
@@ -57,9 +59,9 @@ const (
 )
 
 var (
-	tokenFiles = []string{adminTokensFile, uploadTokensFile, deleteTokensFile, GatewayTokensFile}
+	tokenFiles = []string{adminTokensFile, uploadTokensFile, deleteTokensFile, GatewayTokensFile, listTokensFile}
 	// optionalFiles may be absent, and then no token or key of their kind is valid.
-	optionalFiles = []string{deleteTokensFile, GatewayTokensFile, ReadURLKeysFile}
+	optionalFiles = []string{deleteTokensFile, GatewayTokensFile, listTokensFile, ReadURLKeysFile}
 )
 
 // sharedSecrets are the files that the authority and every process have in common.

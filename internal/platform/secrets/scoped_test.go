@@ -30,14 +30,15 @@ func TestOptionalSecretsAreAddedToAnOlderAuthority(t *testing.T) {
 		requireSuccess(err)
 		return loaded
 	}
-	if older := applyStep(authority.RetireTokens); older.IsDeleteToken("") || older.IsGatewayToken("") || older.GetReadURLKeys() != nil {
+	if older := applyStep(authority.RetireTokens); older.IsDeleteToken("") || older.IsGatewayToken("") || older.IsListToken("") ||
+		older.GetReadURLKeys() != nil {
 		t.Error("an absent file makes a token or key valid")
 	}
 
 	loaded := applyStep(authority.AddTokens)
 	checks := map[string]func(string) bool{
 		adminTokensFile: loaded.IsAdminToken, uploadTokensFile: loaded.IsUploadToken,
-		deleteTokensFile: loaded.IsDeleteToken, GatewayTokensFile: loaded.IsGatewayToken,
+		deleteTokensFile: loaded.IsDeleteToken, GatewayTokensFile: loaded.IsGatewayToken, listTokensFile: loaded.IsListToken,
 	}
 	for _, name := range tokenFiles {
 		for scope, isValid := range checks {

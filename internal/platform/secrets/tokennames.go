@@ -16,7 +16,7 @@ import (
 var (
 	tokenNamePattern = regexp.MustCompile(`^[^\pC\p{Zl}\p{Zp}\x{FFFD}]{1,64}$`)
 	// defaultNamePattern matches the TokenDescription.Name of a token without a name.
-	defaultNamePattern = regexp.MustCompile(`^(admin|upload|delete|gateway):[\da-f]{8}$`)
+	defaultNamePattern = regexp.MustCompile(`^(admin|upload|delete|gateway|list):[\da-f]{8}$`)
 )
 
 func normalizeName(name string) string {
@@ -77,7 +77,7 @@ func (authority *Authority) IssueToken(kind, name string) (token string, err err
 	name = normalizeName(name)
 	switch err := validateName(name); {
 	case !slices.Contains(tokenFiles, fileName):
-		return "", fmt.Errorf("kind=%q is not admin, upload, delete or gateway", kind)
+		return "", fmt.Errorf("kind=%q is not admin, upload, delete, gateway or list", kind)
 	case err != nil:
 		return "", err
 	case slices.Contains(authority.ListTokens(), TokenDescription{Name: name, Kind: getTokenKind(fileName)}):
