@@ -10,6 +10,7 @@ servers:
   - &public {url: "http://127.0.0.1:7000", description: Public listener}
 tags:
   - {name: video, description: The public listener}
+  - {name: tus, description: Resumable uploads}
   - {name: admin, description: The admin listener}
 security:
   - adminToken: []
@@ -218,6 +219,9 @@ paths:
               properties:
                 expires_in_seconds: {type: integer, minimum: 1, maximum: 604800, default: 900}
                 max_bytes: {type: integer, format: int64, minimum: 1, description: "At most upload.max_bytes, which is the default"}
+                resumable: {type: boolean, description: "The URL leads to /v1/uploads, and creates one upload"}
+                reference: {type: string, maxLength: 512, description: Needs resumable. It is posted to upload.callback_url with the ID}
+                region: {type: string, description: Needs resumable. The region that keeps the unfinished upload}
       responses:
         "201":
           description: A relative URL that works on every node
@@ -229,6 +233,85 @@ paths:
                 properties: {url: {type: string}, expires_at: &time {type: string, format: date-time}, max_bytes: &count {type: integer, format: int64, minimum: 0}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {description: "The upgrade is not finalized, or a reference lacks upload.callback_url or callback.keys", content: *problem}
+
+  /v1/uploads:
+    post:
+      operationId: createUpload
+      tags: [video, tus]
+      summary: Create a resumable upload, by tus 1.0
+      description: A signed URL has further parameters, and returns the same upload each time.
+      security: [{uploadToken: []}, {adminToken: []}, {signedURL: []}]
+      parameters:
+        - &tusVersion {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
+        - {name: Upload-Length, in: header, required: true, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: Upload-Metadata, in: header, description: Its filetype declares the media type, schema: {type: string, maxLength: 2048}}
+      responses:
+        "201":
+          description: The upload exists on one node
+          headers:
+            Location: {required: true, description: "Relative. It needs no token, and works through any node", schema: {type: string}}
+            Upload-Expires: &uploadExpires {required: true, schema: {type: string}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {description: "The URL has created an upload of other bytes, or the upgrade is not finalized", content: *problem}
+        "410": &uploadEnded {description: The upload has expired or was terminated, content: *problem}
+        "412": &wrongTusVersion {description: Tus-Resumable is missing or wrong, content: *problem}
+        "413": {description: Upload-Length exceeds upload.max_bytes or the limit of the URL, content: *problem}
+        "404": &uploadUnknown {description: "The upload is unknown, or its node is lost", content: *problem}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/uploads/{id}:
+    parameters: [{name: id, in: path, required: true, description: From the Location of the creation, schema: {type: string}}, *tusVersion]
+    head:
+      operationId: inspectUpload
+      tags: [video, tus]
+      summary: Get the offset at which an upload continues, or the ID of its video
+      security: []
+      responses:
+        "200":
+          description: Upload-Offset equals Upload-Length only once the video is durable
+          headers:
+            Upload-Offset: &uploadOffset {required: true, schema: *count}
+            Upload-Length: *uploadOffset
+            Upload-Expires: *uploadExpires
+            Upload-Metadata: {schema: {type: string}}
+            Coralreel-Video-Id: &completedID {description: The video is durable, schema: {$ref: "#/components/schemas/ID"}}
+        "404": {description: "The upload is unknown, or its node is lost"}
+        "410": {description: The upload has expired or was terminated}
+        "412": {description: Tus-Resumable is missing or wrong}
+        "423": {description: The node of the upload is out of reach for now, headers: {Retry-After: {required: true, schema: {type: integer}}}}
+    patch:
+      operationId: appendToUpload
+      tags: [video, tus]
+      summary: Append bytes, and complete the upload with its last one
+      security: []
+      parameters: [{name: Upload-Offset, in: header, required: true, schema: *count}]
+      requestBody: {content: {application/offset+octet-stream: {}}}
+      responses:
+        "204":
+          description: The bytes are on one node's disk
+          headers: {Upload-Offset: *uploadOffset, Upload-Expires: *uploadExpires, Coralreel-Video-Id: *completedID}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": *uploadUnknown
+        "408": {description: The body made no progress for 30 s, content: *problem}
+        "409": {description: "Upload-Offset is wrong, or a later request has superseded this one", content: *problem}
+        "410": *uploadEnded
+        "412": *wrongTusVersion
+        "413": {description: The body exceeds Upload-Length, content: *problem}
+        "415": {description: The body has another type or is encoded, content: *problem}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: terminateUpload
+      tags: [video, tus]
+      summary: Erase an unfinished upload. The video of a completed one stays
+      security: []
+      responses:
+        "204": {description: The upload is terminated}
+        "404": *uploadUnknown
+        "410": *uploadEnded
+        "412": *wrongTusVersion
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/play-urls:
     post:
@@ -674,6 +757,7 @@ paths:
                     repair.bytes_per_second: *settingValue
                     repair.delay: *settingValue
                     scrub.interval: *settingValue
+                    upload.callback_url: *settingValue
                     upload.max_bytes: *settingValue
                 settings_nodes: {type: array, items: {type: string}, description: Restricts settings to these nodes}
                 set_urls: &nodeURLs

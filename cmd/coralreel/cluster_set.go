@@ -36,6 +36,7 @@ Keys:
   repair.bytes_per_second  Limit on the bytes that repair writes on one node, or auto
   repair.delay             How long a node may be down before its slots move
   scrub.interval           Period in which every stored byte is verified
+  upload.callback_url      Where nodes post the ID of an upload with a reference
   upload.max_bytes         Largest accepted upload
   stripe.width             Raises the fragments per region of all later uploads,
                            permanently. Stored videos keep their width and their

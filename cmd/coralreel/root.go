@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetUsageTemplate(root.UsageTemplate() + commandline.ExitCodeHelp)
 	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newListCommand(),
-		newReadURLCommand(), newPlayURLsCommand(), newExportCommand(), newImportCommand())
+		newUploadURLCommand(), newReadURLCommand(), newPlayURLsCommand(), newExportCommand(), newImportCommand())
 	addHelpSection(root, "Operations", newStatusCommand(), newExplainCommand(), newPromoteCommand(), newDemoteCommand(), newClusterCommand(),
 		newRoutesCommand())
 	addHelpSection(root, "Deployment", newInitCommand(), newSecretsCommand(), newNodeCommand(), newControllerCommand())

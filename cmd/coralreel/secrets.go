@@ -52,6 +52,9 @@ The cluster key never changes, because every video ID depends on it.`
 		{"retire-tokens", "Invalidate all but the newest token of each kind and name", (*secrets.Authority).RetireTokens, ""},
 		{"rotate-read-url-keys", "Sign private URLs with the next key, and invalidate the oldest one",
 			(*secrets.Authority).RotateReadURLKeys, "Then copy authority/read-url.keys to every S3 gateway, and send it SIGHUP."},
+		{"rotate-upload-url-keys", "Sign upload URLs with the next key, and invalidate the oldest one", (*secrets.Authority).RotateUploadURLKeys, ""},
+		{"rotate-callback-keys", "Add a key that signs upload callbacks, and invalidate the oldest one", (*secrets.Authority).RotateCallbackKeys,
+			"Then give the callback's receiver the first key in authority/callback.keys."},
 		{"add-ca", "Generate the next CA, and trust it besides the current one", (*secrets.Authority).AddCA,
 			"Then give authority/ca.crt to every client, proxy and Prometheus that trusts the cluster's CA, and restart the\n" +
 				"controllers one at a time, because etcd reads CA certificates only at start. Then run 'coralreel secrets switch-ca'."},

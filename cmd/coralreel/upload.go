@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"mime"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 // until they total about concurrentUploadBytes.
 const (
 	interruptGracePeriod        = 10 * time.Second
+	terminationTimeout          = 2 * time.Second
 	concurrentUploadBytes       = 16 << 20
 	maxDefaultUploadConcurrency = 128
 )
@@ -27,6 +29,7 @@ type uploadFlags struct {
 	concurrency             int
 	contentType, resumePath string
 	streamCheck             streamCheck
+	isResumable             bool
 }
 
 func newUploadCommand() *cobra.Command {
@@ -59,6 +62,7 @@ modified files, and prints every ID that matches its file and is readable.`,
 		"number of simultaneous uploads (default 16, or up to 128 for small files)")
 	command.Flags().StringVar(&flags.contentType, "content-type", "", "media `TYPE` (default: detected from the bytes)")
 	command.Flags().StringVar(&flags.resumePath, "resume", "", "record each upload in `FILE`, and skip those that it has")
+	command.Flags().BoolVar(&flags.isResumable, "resumable", false, "continue each file where a broken connection has left it")
 	flags.streamCheck.addFlags(command)
 	return command
 }
@@ -80,6 +84,23 @@ func checkContentType(contentType string) error {
 func chooseUploadConcurrency(fileCount int, totalBytes int64) int {
 	fittingCount := int64(fileCount) * concurrentUploadBytes / max(totalBytes, 1)
 	return int(min(max(fittingCount, defaultBatchConcurrency), maxDefaultUploadConcurrency))
+}
+
+func (flags *uploadFlags) sendBody(ctx context.Context, cluster *client.Client, body io.ReadSeeker) (client.Video, error) {
+	if !flags.isResumable {
+		return cluster.Upload(ctx, body, client.UploadOptions{ContentType: flags.contentType})
+	}
+	var location string
+	video, err := cluster.UploadResumable(ctx, body, client.ResumableOptions{ContentType: flags.contentType, OnCreate: func(created string) error {
+		location = created
+		return nil
+	}})
+	if err != nil && location != "" { // No later command continues it.
+		terminationCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), terminationTimeout)
+		defer cancel()
+		_ = cluster.TerminateUpload(terminationCtx, location) // Otherwise it expires.
+	}
+	return video, err
 }
 
 func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) (err error) {
@@ -130,7 +151,7 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 				fileCtx = ctx // The interrupt may have ended its producer too.
 			}
 			videos[index], err = log.uploadOnce(ctx, files[index], flags.contentType, func() (client.Video, error) {
-				return files[index].upload(fileCtx, cluster, progress, client.UploadOptions{ContentType: flags.contentType})
+				return files[index].upload(progress, func(body io.ReadSeeker) (client.Video, error) { return flags.sendBody(fileCtx, cluster, body) })
 			})
 			if err != nil {
 				return fmt.Errorf("%q: %w", files[index].name, err)

@@ -37,17 +37,16 @@ type uploadFile struct {
 	spool *os.File
 }
 
-func (file uploadFile) upload(ctx context.Context, cluster *client.Client, progress *transferProgress,
-	options client.UploadOptions) (client.Video, error) {
+func (file uploadFile) upload(progress *transferProgress, send func(body io.ReadSeeker) (client.Video, error)) (client.Video, error) {
 	if file.spool != nil {
-		return cluster.Upload(ctx, &progressReader{file: io.NewSectionReader(file.spool, 0, file.sizeBytes), progress: progress}, options)
+		return send(&progressReader{file: io.NewSectionReader(file.spool, 0, file.sizeBytes), progress: progress})
 	}
 	opened, err := os.Open(file.name)
 	if err != nil {
 		return client.Video{}, err
 	}
 	defer opened.Close()
-	return cluster.Upload(ctx, &progressReader{file: opened, progress: progress}, options)
+	return send(&progressReader{file: opened, progress: progress})
 }
 
 type uploadFiles []uploadFile

@@ -318,13 +318,23 @@ func (node *Node) RecordRead(id videoid.ID, start, end int64) {
 
 // Upload stores body, and returns its ID once it is durable.
 func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
+	return node.UploadRecorded(ctx, body, mediaType, nil)
+}
+
+// UploadRecorded is upload.Uploader.UploadRecorded.
+func (node *Node) UploadRecorded(ctx context.Context, body io.Reader, mediaType videoid.MediaType, recordID func(videoid.ID) error) (videoid.ID, error) {
 	if err := node.CheckMembership(); err != nil {
 		return videoid.ID{}, err
 	}
 	node.uploadCount.Add(1)
 	pacedBody, finishUpload := node.Gate.PaceUpload(ctx, body)
 	defer finishUpload()
-	return node.uploader.Upload(ctx, pacedBody, mediaType)
+	return node.uploader.UploadRecorded(ctx, pacedBody, mediaType, recordID)
+}
+
+// DeleteUnrevealed is upload.Uploader.DeleteUnrevealed.
+func (node *Node) DeleteUnrevealed(ctx context.Context, ids []videoid.ID) []videoid.ID {
+	return node.uploader.DeleteUnrevealed(ctx, ids)
 }
 
 // GetUploadCount returns the number of uploads that this node has begun as their gateway.

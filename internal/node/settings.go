@@ -4,13 +4,14 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/coralreel/coralreel/internal/api/gateway"
+	"github.com/coralreel/coralreel/internal/api/resumable"
 	"github.com/coralreel/coralreel/internal/control/settings"
 	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // trackSettings connects the live keys to the parts of the node, and applies the values of the stored map.
 // It precedes the first request.
-func (process *process) trackSettings(publicServer *gateway.Server) *settings.Tracker {
+func (process *process) trackSettings(publicServer *gateway.Server, resumableUploads *resumable.Service) *settings.Tracker {
 	dataPath := process.dataPath.Load()
 	setters := map[string]settings.Setter{
 		config.KeyCacheMemoryBytes: func(next *config.Config) error { return dataPath.Cache.SetCapacity(next.Cache.MemoryBytes) },
@@ -27,6 +28,7 @@ func (process *process) trackSettings(publicServer *gateway.Server) *settings.Tr
 	}
 	for key, setValue := range map[string]func(*config.Config){
 		config.KeyCacheMaxAge:    func(next *config.Config) { publicServer.SetCacheMaxAge(next.HTTP.CacheMaxAge) },
+		config.KeyCallbackURL:    func(next *config.Config) { resumableUploads.SetCallbackURL(next.Upload.CallbackURL) },
 		config.KeyHeadBytes:      setHeadBytes,
 		config.KeyHeadRegions:    setHeadRegions,
 		config.KeyRedirectReads:  func(next *config.Config) { publicServer.SetRedirectsReads(next.HTTP.RedirectsReads) },

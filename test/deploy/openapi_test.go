@@ -143,6 +143,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	cluster := testcluster.Deploy(t, testcluster.Options{Settings: []string{"upload.max_bytes = 1000"}})
 	checker := newAPIChecker(t, cluster)
 	id := checker.checkVideoOperations()
+	checker.checkResumableOperations()
 	checker.checkAdminOperations(id)
 	idBody := fmt.Sprintf(`{"id":%q}`, id)
 	token := filepath.Base(decodeField(t, checker.call("createReadURL", http.StatusCreated, apiCall{body: idBody}), "url"))
@@ -154,6 +155,9 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	for operationID, route := range checker.routes {
 		if needsToken(route.Operation) {
 			checker.call(operationID, http.StatusUnauthorized, apiCall{id: id, lacksToken: true})
+		}
+		if slices.Contains(route.Operation.Tags, "tus") {
+			continue // checkResumableOperations has their 404 and 410, which are not about videos.
 		}
 		if route.Operation.Responses.Status(http.StatusNotFound) != nil {
 			checker.call(operationID, http.StatusNotFound, apiCall{id: "unknown", body: map[string]string{"createReadURL": `{"id":"unknown"}`}[operationID]})
@@ -221,6 +225,27 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 	checker.call("confirmNotDeleted", http.StatusNoContent, apiCall{id: id})
 	checker.call("deriveIDs", http.StatusOK, apiCall{id: id})
 	return id
+}
+
+func (checker *apiChecker) checkResumableOperations() {
+	header := http.Header{
+		"Tus-Resumable": {"1.0.0"}, "Upload-Length": {"7"}, "Upload-Offset": {"0"}, "Content-Type": {"application/offset+octet-stream"},
+	}
+	signedURL := decodeField(checker.t, checker.call("createUploadURL", http.StatusCreated, apiCall{body: `{"resumable":true,"region":"west"}`}), "url")
+	checker.call("createUploadURL", http.StatusConflict, apiCall{body: `{"resumable":true,"reference":"a"}`})
+	creation := apiCall{query: strings.TrimPrefix(signedURL, "/v1/uploads"), header: header, lacksToken: true}
+	id := filepath.Base(checker.call("createUpload", http.StatusCreated, creation).Header.Get("Location"))
+	checker.call("createUpload", http.StatusPreconditionFailed, apiCall{})
+	checker.call("appendToUpload", http.StatusRequestEntityTooLarge, apiCall{id: id, header: header, body: "too many bytes"})
+	checker.call("appendToUpload", http.StatusNoContent, apiCall{id: id, header: header, body: "content"})
+	checker.call("appendToUpload", http.StatusConflict, apiCall{id: id, header: header, body: "content"})
+	checker.call("inspectUpload", http.StatusOK, apiCall{id: id, header: header})
+	checker.call("terminateUpload", http.StatusNoContent, apiCall{id: id, header: header})
+	checker.call("createUpload", http.StatusGone, creation)
+	for _, operationID := range []string{"inspectUpload", "appendToUpload", "terminateUpload"} {
+		checker.call(operationID, http.StatusGone, apiCall{id: id, header: header})
+		checker.call(operationID, http.StatusNotFound, apiCall{id: "unknown", header: header})
+	}
 }
 
 func (checker *apiChecker) checkAdminOperations(id string) {

@@ -18,11 +18,15 @@ func (server *Server) auditVideoChange(action string,
 			operation.AddField("video", id.GetLabel())
 		}
 		result, err := handle(request, operation)
-		if err != nil {
-			operation.RecordResponse(getErrorStatus(err), err.Error())
-		} else {
-			operation.RecordResponse(result.status, "")
-		}
+		recordOutcome(operation, result, err)
 		return result, err
+	}
+}
+
+func recordOutcome(operation *audit.Operation, result response, err error) {
+	if err != nil {
+		operation.RecordResponse(getErrorStatus(err), err.Error())
+	} else {
+		operation.RecordResponse(result.status, "")
 	}
 }

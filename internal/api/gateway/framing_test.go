@@ -10,7 +10,7 @@ import (
 
 func TestPartialOrEncodedUploadIsRefused(t *testing.T) {
 	key := []byte("upload URL key")
-	fixture := startFixture(t, Options{UploadURLKey: key})
+	fixture := startFixture(t, Options{GetUploadURLKeys: func() [][]byte { return [][]byte{key} }})
 	signedURL := SignUploadURL(key, time.Now().Add(time.Hour), 1000)
 	for _, testCase := range []struct {
 		fields, cause string

@@ -34,9 +34,9 @@ var textFormats = []struct {
 	{"application/x-subrip", regexp.MustCompile(`^\x{FEFF}?\s*\d+[ \t]*[\r\n]+\d+:\d\d:\d\d[,.]\d+ *--> *\d+:\d\d:\d\d`)},
 }
 
-// chooseMediaType prefers a declared type that is safe to serve to the one detected in body. It then
+// ChooseMediaType prefers a declared type that is safe to serve to the one detected in body. It then
 // reads nothing, so that the Backend too can refuse the upload before "100 Continue".
-func chooseMediaType(declaredType string, body *bufio.Reader) (videoid.MediaType, error) {
+func ChooseMediaType(declaredType string, body *bufio.Reader) (videoid.MediaType, error) {
 	if mediaType := videoid.FindMediaType(declaredType); mediaType != videoid.MediaTypeUnknown {
 		return mediaType, nil
 	}

@@ -42,7 +42,7 @@ var formatSamples = []struct{ content, expectedType string }{
 
 func detectContentType(t *testing.T, content string) string {
 	body := bufio.NewReaderSize(strings.NewReader(content), detectionBufferBytes)
-	mediaType, err := chooseMediaType("", body)
+	mediaType, err := ChooseMediaType("", body)
 	if remainder, _ := io.ReadAll(body); err != nil || string(remainder) != content {
 		t.Errorf("content=%.40q: the detection consumed bytes or failed: err=%v", content, err)
 	}

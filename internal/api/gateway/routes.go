@@ -62,8 +62,10 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{[]string{http.MethodPost}, kindOther, server.handleReadURL}, true
 	case strings.HasPrefix(path, readurl.PathPrefix) && !strings.Contains(path[len(readurl.PathPrefix):], "/"):
 		return route{methods: readMethods, kind: kindRead}, true
-	case path == "/v1/upload-urls" && len(server.options.UploadURLKey) > 0:
+	case path == "/v1/upload-urls" && len(server.options.GetUploadURLKeys()) > 0:
 		return route{[]string{http.MethodPost}, kindOther, server.handleUploadURL}, true
+	case isTusPath(path) && server.options.Uploads != nil:
+		return server.findTusRoute(path), true
 	case path == "/v1/discovery" && server.options.GetDiscovery != nil:
 		return route{readMethods, kindOther, server.handleDiscovery}, true
 	case path == routing.Path && server.options.GetMap != nil:
@@ -95,6 +97,9 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 	default:
 		kind = found.kind
 		result, err = found.handle(request)
+	}
+	if isTusPath(request.URL.Path) {
+		server.addTusFields(writer.Header(), result.header)
 	}
 	if err != nil {
 		status := getErrorStatus(err)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/accesslog"
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
@@ -56,9 +57,11 @@ type Options struct {
 	DemoteVideo func(ctx context.Context, id videoid.ID) error
 	// ConfirmNotDeleted fails unless a read quorum has no tombstone of a video. If it is nil, that path does not exist.
 	ConfirmNotDeleted func(ctx context.Context, id videoid.ID) error
-	// UploadURLKey signs upload URLs and is equal on every node. It may be the cluster key.
-	// Without it, upload URLs are neither issued nor accepted.
-	UploadURLKey []byte
+	// GetUploadURLKeys returns the keys of upload URLs, the one that signs first. By default there are none, and
+	// upload URLs are neither issued nor accepted.
+	GetUploadURLKeys func() [][]byte
+	// Uploads serves resumable uploads. If it is nil, their paths do not exist.
+	Uploads ResumableUploads
 	// GetReadURLKeys returns the keys of private URLs, the one that signs first. By default there are none.
 	GetReadURLKeys func() []string
 	// GetDiscovery returns the JSON body of GET /v1/discovery. If it is nil, that path does not exist.
@@ -112,6 +115,9 @@ type Server struct {
 	redirectsReads atomic.Bool
 	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
 	uploadAttempts sync.Map
+	// patchCount and patchBudget bound the PATCH requests of resumable uploads, and the bytes that they queue.
+	patchCount  atomic.Int32
+	patchBudget *semaphore.Weighted
 }
 
 // NewServer returns a Server that is ready to Serve.
@@ -130,9 +136,13 @@ func NewServer(options Options) *Server {
 	if options.GetReadURLKeys == nil {
 		options.GetReadURLKeys = func() []string { return nil }
 	}
+	if options.GetUploadURLKeys == nil {
+		options.GetUploadURLKeys = func() [][]byte { return nil }
+	}
 	server := &Server{
-		options: options,
-		refusal: encodeRefusal(),
+		patchBudget: semaphore.NewWeighted(maxQueuedPatchBytes),
+		options:     options,
+		refusal:     encodeRefusal(),
 	}
 	server.SetCacheMaxAge(options.CacheMaxAge)
 	server.SetMaxUploadBytes(cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes))

@@ -12,7 +12,7 @@ import (
 
 func TestScopedTokens(t *testing.T) {
 	fixture := startFixture(t, Options{
-		UploadURLKey:      []byte("key"),
+		GetUploadURLKeys:  func() [][]byte { return [][]byte{[]byte("key")} },
 		IsDeleteToken:     func(token string) bool { return token == "delete-token" },
 		IsGatewayToken:    func(token string) bool { return token == "gateway-token" },
 		IsListToken:       func(token string) bool { return token == "list-token" },

@@ -34,7 +34,7 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 		defer server.uploadAttempts.CompareAndDelete(attemptKey, body)
 	}
 	buffered := bufio.NewReaderSize(body, detectionBufferBytes)
-	mediaType, err := chooseMediaType(getContentType(request), buffered)
+	mediaType, err := ChooseMediaType(getContentType(request), buffered)
 	if err != nil {
 		return response{}, err
 	}
@@ -90,7 +90,7 @@ func (server *Server) authorizeUpload(request *http.Request) (maxBytes int64, er
 		return server.maxUploadBytes.Load(), server.authorizeS3Upload(request)
 	}
 	if query := request.URL.Query(); query.Has(signatureParameter) {
-		maxBytes, err := verifyUploadURL(server.options.UploadURLKey, query, time.Now())
+		maxBytes, err := verifyUploadURL(server.options.GetUploadURLKeys(), query, time.Now())
 		return min(maxBytes, server.maxUploadBytes.Load()), err
 	}
 	return server.maxUploadBytes.Load(), checkToken(request, server.options.IsUploadToken, "upload")
@@ -98,7 +98,11 @@ func (server *Server) authorizeUpload(request *http.Request) (maxBytes int64, er
 
 // getContentType returns the declared type in lower case, without parameters.
 func getContentType(request *http.Request) string {
-	contentType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";")
+	return normalizeContentType(request.Header.Get("Content-Type"))
+}
+
+func normalizeContentType(text string) string {
+	contentType, _, _ := strings.Cut(text, ";")
 	return strings.ToLower(strings.TrimSpace(contentType))
 }
 

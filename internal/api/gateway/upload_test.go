@@ -170,7 +170,7 @@ func TestMediaType(t *testing.T) {
 
 func TestUploadURL(t *testing.T) {
 	key, future := []byte("upload URL key"), time.Now().Add(time.Hour)
-	fixture := startFixture(t, Options{UploadURLKey: key, MaxUploadBytes: 100})
+	fixture := startFixture(t, Options{GetUploadURLKeys: func() [][]byte { return [][]byte{key} }, MaxUploadBytes: 100})
 	issueURL := func(parameters string, fields ...string) reply {
 		return fixture.sendRequest("POST", "/v1/upload-urls", strings.NewReader(parameters), fields...)
 	}

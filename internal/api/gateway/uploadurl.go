@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -32,34 +33,56 @@ func SignUploadURL(key []byte, expiresAt time.Time, maxBytes int64) string {
 	return videosPath + "?" + url.Values{
 		expiresParameter:   {strconv.FormatInt(expiresAt.Unix(), 10)},
 		maxBytesParameter:  {strconv.FormatInt(maxBytes, 10)},
-		signatureParameter: {computeURLSignature(key, expiresAt.Unix(), maxBytes)},
+		signatureParameter: {computeURLSignature(key, getSignedText(expiresAt.Unix(), maxBytes))},
 	}.Encode()
 }
 
-func computeURLSignature(key []byte, expiresSeconds, maxBytes int64) string {
+func getSignedText(expiresSeconds, maxBytes int64) string {
+	return fmt.Sprintf("coralreel upload URL v1\n%d\n%d", expiresSeconds, maxBytes)
+}
+
+func computeURLSignature(key []byte, signedText string) string {
 	mac := hmac.New(sha256.New, key)
-	mac.Write(fmt.Appendf(nil, "coralreel upload URL v1\n%d\n%d", expiresSeconds, maxBytes))
+	mac.Write([]byte(signedText))
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// verifyUploadURL returns the size limit of a valid URL.
-func verifyUploadURL(key []byte, query url.Values, now time.Time) (int64, error) {
+// parseURLLimits returns values that no URL is signed with if the parameters are malformed.
+func parseURLLimits(query url.Values) (expiresSeconds, maxBytes int64) {
 	expiresSeconds, expiresErr := strconv.ParseInt(query.Get(expiresParameter), 10, 64)
 	maxBytes, maxBytesErr := strconv.ParseInt(query.Get(maxBytesParameter), 10, 64)
-	expectedSignature := computeURLSignature(key, expiresSeconds, maxBytes)
-	if len(key) == 0 || expiresErr != nil || maxBytesErr != nil ||
-		!hmac.Equal([]byte(query.Get(signatureParameter)), []byte(expectedSignature)) {
-		return 0, newRequestError(http.StatusUnauthorized, "upload URL has a wrong signature")
+	if expiresErr != nil || maxBytesErr != nil {
+		return 0, 0
 	}
+	return expiresSeconds, maxBytes
+}
+
+// verifyURLSignature fails unless one of keys has signed signedText, and the URL has not expired.
+func verifyURLSignature(keys [][]byte, query url.Values, signedText string, now time.Time) error {
+	if !slices.ContainsFunc(keys, func(key []byte) bool {
+		return hmac.Equal([]byte(query.Get(signatureParameter)), []byte(computeURLSignature(key, signedText)))
+	}) {
+		return newRequestError(http.StatusUnauthorized, "upload URL has a wrong signature")
+	}
+	expiresSeconds, _ := parseURLLimits(query)
 	if expiresAt := time.Unix(expiresSeconds, 0); now.After(expiresAt) {
-		return 0, newRequestError(http.StatusUnauthorized, "upload URL has expired: expiresAt=%s", expiresAt.UTC().Format(time.RFC3339))
+		return newRequestError(http.StatusUnauthorized, "upload URL has expired: expiresAt=%s", expiresAt.UTC().Format(time.RFC3339))
 	}
-	return maxBytes, nil
+	return nil
+}
+
+// verifyUploadURL returns the size limit of a valid URL.
+func verifyUploadURL(keys [][]byte, query url.Values, now time.Time) (int64, error) {
+	expiresSeconds, maxBytes := parseURLLimits(query)
+	return maxBytes, verifyURLSignature(keys, query, getSignedText(expiresSeconds, maxBytes), now)
 }
 
 type uploadURLRequest struct {
-	ExpiresInSeconds int64 `json:"expires_in_seconds"`
-	MaxBytes         int64 `json:"max_bytes"`
+	ExpiresInSeconds int64  `json:"expires_in_seconds"`
+	MaxBytes         int64  `json:"max_bytes"`
+	IsResumable      bool   `json:"resumable"`
+	Reference        string `json:"reference"`
+	Region           string `json:"region"`
 }
 
 func (server *Server) handleUploadURL(request *http.Request) (response, error) {
@@ -71,8 +94,15 @@ func (server *Server) handleUploadURL(request *http.Request) (response, error) {
 		return response{}, err
 	}
 	expiresAt := time.Now().Add(time.Duration(parameters.ExpiresInSeconds) * time.Second)
+	signingKey := server.options.GetUploadURLKeys()[0]
+	signedURL := SignUploadURL(signingKey, expiresAt, parameters.MaxBytes)
+	if parameters.IsResumable {
+		if signedURL, err = server.createResumableURL(parameters, signingKey, expiresAt); err != nil {
+			return response{}, err
+		}
+	}
 	return newJSONResponse(http.StatusCreated, map[string]any{
-		"url":        SignUploadURL(server.options.UploadURLKey, expiresAt, parameters.MaxBytes),
+		"url":        signedURL,
 		"expires_at": expiresAt.UTC().Format(time.RFC3339),
 		"max_bytes":  parameters.MaxBytes,
 	})
@@ -81,7 +111,7 @@ func (server *Server) handleUploadURL(request *http.Request) (response, error) {
 // parseUploadURLRequest accepts an empty body, which selects the defaults.
 func parseUploadURLRequest(body io.Reader, maxUploadBytes int64) (uploadURLRequest, error) {
 	parameters := uploadURLRequest{ExpiresInSeconds: defaultURLLifetimeSeconds, MaxBytes: maxUploadBytes}
-	if err := decodeURLRequest(body, &parameters, "empty or a JSON object with expires_in_seconds and max_bytes"); err != nil {
+	if err := decodeURLRequest(body, &parameters, "empty or a JSON object with expires_in_seconds and max_bytes, or also resumable, reference and region"); err != nil {
 		return parameters, err
 	}
 	if err := validateURLLifetime(parameters.ExpiresInSeconds); err != nil {
@@ -89,6 +119,9 @@ func parseUploadURLRequest(body io.Reader, maxUploadBytes int64) (uploadURLReque
 	}
 	if parameters.MaxBytes < 1 || parameters.MaxBytes > maxUploadBytes {
 		return parameters, newRequestError(http.StatusBadRequest, "max_bytes=%d is outside 1 to %d", parameters.MaxBytes, maxUploadBytes)
+	}
+	if !parameters.IsResumable && (parameters.Reference != "" || parameters.Region != "") {
+		return parameters, newRequestError(http.StatusBadRequest, `reference and region need "resumable": true`)
 	}
 	return parameters, nil
 }

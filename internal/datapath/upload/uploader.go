@@ -80,14 +80,29 @@ func (uploader *Uploader) RetryAborts(ctx context.Context) { uploader.aborts.run
 
 // Upload stores body, and returns its ID once it is durable. Any error but ErrOutcomeUnknown publishes nothing.
 func (uploader *Uploader) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
-	id, err := uploader.storeVideo(ctx, body, mediaType)
+	return uploader.UploadRecorded(ctx, body, mediaType, nil)
+}
+
+// UploadRecorded is Upload, but passes each ID to recordID before any target learns it, and fails if that does. It deletes
+// nothing: the caller gives DeleteUnrevealed each recorded ID that it will not reveal, once this call has returned.
+func (uploader *Uploader) UploadRecorded(
+	ctx context.Context, body io.Reader, mediaType videoid.MediaType, recordID func(videoid.ID) error,
+) (videoid.ID, error) {
+	id, err := uploader.storeVideo(ctx, body, mediaType, recordID)
 	if errors.Is(err, ErrNotDurable) || errors.Is(err, wire.ErrOverloaded) {
 		uploader.Failures.RecordFailure(failurelog.Upload, err)
 	}
 	return id, err
 }
 
-func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
+// DeleteUnrevealed returns those of ids whose tombstones are durable.
+func (uploader *Uploader) DeleteUnrevealed(ctx context.Context, ids []videoid.ID) []videoid.ID {
+	return uploader.aborts.storeTombstones(ctx, ids)
+}
+
+func (uploader *Uploader) storeVideo(
+	ctx context.Context, body io.Reader, mediaType videoid.MediaType, recordID func(videoid.ID) error,
+) (videoid.ID, error) {
 	defer uploader.uploadCount.Add(-1)
 	uploadCount := uploader.uploadCount.Add(1)
 	if mediaType == videoid.MediaTypeS3Journal {
@@ -116,7 +131,7 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	var undeletedIDs, retainedIDs []videoid.ID
 	receiversByID := map[videoid.ID][]clustermap.NodeIndex{}
 	err = uploader.runTransfers(ctx, drawn, source, groups.drawOtherGroup, func(current *transfer) (err error) {
-		if id, err = current.publishVideo(ctx, mediaType); err == nil || id == (videoid.ID{}) {
+		if id, err = current.publishVideo(ctx, mediaType, recordID); err == nil || id == (videoid.ID{}) || recordID != nil {
 			return err
 		}
 		receiversByID[id] = current.getReceivers()
@@ -152,7 +167,7 @@ func (uploader *Uploader) getGroupSampler(source *chunkSource) *groupSampler {
 }
 
 // publishVideo sends the body, issues its ID, and makes the video durable under it. It returns an issued ID even with an error.
-func (transfer *transfer) publishVideo(ctx context.Context, mediaType videoid.MediaType) (videoid.ID, error) {
+func (transfer *transfer) publishVideo(ctx context.Context, mediaType videoid.MediaType, recordID func(videoid.ID) error) (videoid.ID, error) {
 	var id videoid.ID
 	err := transfer.storeVideo(ctx, func() (videoid.ID, error) {
 		if err := transfer.checkCandidates(); err != nil {
@@ -162,6 +177,9 @@ func (transfer *transfer) publishVideo(ctx context.Context, mediaType videoid.Me
 			Group: transfer.group, Key: transfer.key, MediaType: mediaType, CreatedAt: time.Now(),
 			SizeBytes: transfer.source.sizeBytes, RootDigest: transfer.source.computeRootDigest(),
 		})
+		if recordID != nil {
+			return id, recordID(id)
+		}
 		return id, nil
 	})
 	return id, err

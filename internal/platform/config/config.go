@@ -104,8 +104,16 @@ type Scrub struct{ Interval time.Duration }
 // Delete configures the erasure of deleted videos.
 type Delete struct{ EraseWithin time.Duration }
 
-// Upload configures the limits of an upload.
-type Upload struct{ MaxBytes int64 }
+// Upload configures the limits of uploads, and their callback.
+type Upload struct {
+	MaxBytes    int64
+	CallbackURL string
+
+	// These bound the unfinished resumable uploads of one node.
+	ResumableLifetime time.Duration
+	ResumableMaxBytes int64
+	ResumableMaxCount int
+}
 
 // Stripe configures the heads of cold videos, and the erasure code of a new cluster.
 type Stripe struct {
@@ -129,7 +137,7 @@ func Default() Config {
 		Repair: Repair{Delay: 15 * time.Minute},
 		Scrub:  Scrub{Interval: 14 * 24 * time.Hour},
 		Delete: Delete{EraseWithin: 24 * time.Hour},
-		Upload: Upload{MaxBytes: 256 << 20},
+		Upload: Upload{MaxBytes: 256 << 20, ResumableLifetime: 24 * time.Hour, ResumableMaxBytes: 16 << 30, ResumableMaxCount: 4000},
 		Stripe: Stripe{Width: 9, HeadBytes: minHeadBytes, HeadRegionCount: regionCount},
 		Log:    Log{Level: slog.LevelInfo},
 	}

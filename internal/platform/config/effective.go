@@ -34,6 +34,7 @@ const (
 	KeyScrubInterval    = "scrub.interval"
 	KeyHeadBytes        = "stripe.head_bytes"
 	KeyHeadRegions      = "stripe.head_regions"
+	KeyCallbackURL      = "upload.callback_url"
 	KeyUploadMaxBytes   = "upload.max_bytes"
 )
 
@@ -41,7 +42,7 @@ const (
 func ListLiveKeys() []string {
 	return []string{
 		KeyCacheMemoryBytes, KeyCacheMaxAge, KeyDrainPeriod, KeyRedirectReads, KeyLogLevel, KeyRepairRate, KeyRepairDelay, KeyScrubInterval,
-		KeyHeadBytes, KeyHeadRegions, KeyUploadMaxBytes,
+		KeyHeadBytes, KeyHeadRegions, KeyCallbackURL, KeyUploadMaxBytes,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -148,6 +149,15 @@ func parseListenAddress(text string) (string, error) {
 func parseIPAddress(text string) (string, error) {
 	if _, err := netip.ParseAddr(text); err != nil && text != "" {
 		return "", errors.New("expected an IP address without a port")
+	}
+	return text, nil
+}
+
+// parseCallbackURL refuses a user and a password, because no setting is a secret.
+func parseCallbackURL(text string) (string, error) {
+	parsed, err := url.Parse(text)
+	if text != "" && (err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" || parsed.User != nil) {
+		return "", errors.New("expected an http or https URL without a user or a password")
 	}
 	return text, nil
 }

@@ -14,6 +14,9 @@ const (
 	maxUploadBytes = 1 << 30
 )
 
+// maxResumableCount is half of the records of resumable uploads that a node keeps.
+const maxResumableCount = 50_000
+
 // getFields maps every key to the field of c that it sets.
 func (c *Config) getFields() map[string]field {
 	return map[string]field{
@@ -51,6 +54,10 @@ func (c *Config) getFields() map[string]field {
 		KeyScrubInterval:                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
 		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		KeyUploadMaxBytes:                   bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),
+		KeyCallbackURL:                      bindField(&c.Upload.CallbackURL, parseCallbackURL),
+		"upload.resumable_lifetime":         bindField(&c.Upload.ResumableLifetime, newDurationParser(time.Second)),
+		"upload.resumable_max_bytes":        bindField(&c.Upload.ResumableMaxBytes, newSizeParser(1, math.MaxInt64)),
+		"upload.resumable_max_count":        bindField(&c.Upload.ResumableMaxCount, newIntegerParser(1, maxResumableCount)),
 		KeyHeadBytes:                        bindField(&c.Stripe.HeadBytes, newSizeParser(minHeadBytes, maxHeadBytes)),
 		KeyHeadRegions:                      bindField(&c.Stripe.HeadRegionCount, newIntegerParser(1, regionCount)),
 		"stripe.width":                      c.Stripe.bindWidth(),

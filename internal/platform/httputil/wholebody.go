@@ -22,7 +22,7 @@ type bodyRule struct {
 // store those bytes as the file. sizeBytes is the size of the body, or -1 while it is unknown.
 // Call it again at the end of the body, when the size and the trailer are known.
 func FindBodyProblem(request *http.Request, sizeBytes int64) *Problem {
-	const partialDetail = "%s is not accepted: partial and resumable uploads are not supported; send the whole video as the raw body of one request"
+	const partialDetail = "%s is not accepted: partial and resumable uploads are not supported at this path; send the whole video as the raw body of one request"
 	const encodedDetail = "%s is not accepted: send the video as the raw body, as in curl --data-binary @FILE"
 	if cause := findViolation(request, listPartialBodyRules(sizeBytes)); cause != "" {
 		return newProblem(http.StatusBadRequest, fmt.Sprintf(partialDetail, cause))

@@ -79,7 +79,9 @@ func createAuthorityFiles(directory string, clusterKey []byte) error {
 		tokenNames:       map[string]string{},
 	}
 	shared.tokens = shared.generateTokens()
-	shared.tokens[ReadURLKeysFile] = RotateKeys(nil)
+	for _, name := range keyFiles {
+		shared.tokens[name] = RotateKeys(nil)
+	}
 	// The cluster key is written last, so an interrupted creation can be repeated.
 	return writeFiles(directory, append([]file{{caKeyFile, keyPEM}}, shared.encodeFiles()...)...)
 }

@@ -162,6 +162,24 @@ func (credentials *Credentials) GetReadURLKeys() []string {
 	return credentials.current.Load().tokens[ReadURLKeysFile]
 }
 
+// GetUploadURLKeys returns the valid keys of upload URLs, at least one. The first one signs.
+func (credentials *Credentials) GetUploadURLKeys() (keys [][]byte) {
+	loaded := credentials.current.Load()
+	for _, line := range loaded.getUploadURLLines() {
+		key := []byte(line)
+		if line == clusterKeyPlaceholder {
+			key = bytes.Clone(loaded.clusterKey)
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// GetCallbackKeys returns the keys that sign the callbacks of uploads. The caller must not modify them.
+func (credentials *Credentials) GetCallbackKeys() []string {
+	return credentials.current.Load().tokens[callbackKeysFile]
+}
+
 // containsToken compares digests, so its duration reveals neither a prefix nor the length of a token.
 func containsToken(validTokens []string, token string) bool {
 	digest, matchCount := sha256.Sum256([]byte(token)), 0

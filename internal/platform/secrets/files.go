@@ -14,6 +14,8 @@
 //	gateway.tokens at times   at times     likewise
 //	list.tokens    at times   at times     the same; a cluster from release 0.6.0 or earlier may lack it
 //	read-url.keys  at times   at times     likewise: the current, the next and the previous key of read URLs
+//	upload-url.keys at times  at times     the same for upload URLs; a cluster from release 0.6.0 or earlier may lack it
+//	callback.keys  at times   at times     likewise for the callbacks of uploads
 //	process.crt    no         yes          PEM certificate; its common name is the process name
 //	process.key    no         yes          PEM PKCS #8 key of that certificate
 //	listener.crt   no         at times     PEM certificate of a node's HTTP listeners
@@ -46,10 +48,14 @@ const (
 	uploadTokensFile  = "upload.tokens"
 	deleteTokensFile  = "delete.tokens"
 	listTokensFile    = "list.tokens"
+	uploadURLKeysFile = "upload-url.keys"
+	callbackKeysFile  = "callback.keys"
 	certificateFile   = "process.crt"
 	keyFile           = "process.key"
 
 	clusterKeyBytes = 32
+	// clusterKeyPlaceholder stands for the cluster key in uploadURLKeysFile. Without that file, it is the only key.
+	clusterKeyPlaceholder = "use-the-cluster-key"
 )
 
 // The files that an S3 gateway needs.
@@ -60,15 +66,16 @@ const (
 
 var (
 	tokenFiles = []string{adminTokensFile, uploadTokensFile, deleteTokensFile, GatewayTokensFile, listTokensFile}
+	keyFiles   = []string{ReadURLKeysFile, uploadURLKeysFile, callbackKeysFile}
 	// optionalFiles may be absent, and then no token or key of their kind is valid.
-	optionalFiles = []string{deleteTokensFile, GatewayTokensFile, listTokensFile, ReadURLKeysFile}
+	optionalFiles = append([]string{deleteTokensFile, GatewayTokensFile, listTokensFile}, keyFiles...)
 )
 
 // sharedSecrets are the files that the authority and every process have in common.
 type sharedSecrets struct {
 	caCertificatePEM []byte
 	clusterKey       []byte
-	// tokens has the lines of ReadURLKeysFile and of each of tokenFiles that exists. No value is empty.
+	// tokens has the lines of each of tokenFiles and keyFiles that exists. No value is empty.
 	tokens map[string][]string
 	// tokenNames has the name of each token that has one.
 	tokenNames map[string]string
@@ -86,7 +93,7 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 	shared.tokens = map[string][]string{}
 	shared.tokenNames = map[string]string{}
 	shared.comments = map[string]map[string]string{}
-	for _, name := range slices.Concat(tokenFiles, []string{ReadURLKeysFile}) {
+	for _, name := range slices.Concat(tokenFiles, keyFiles) {
 		parsed, err := readTokenFile(filepath.Join(directory, name))
 		if errors.Is(err, fs.ErrNotExist) && slices.Contains(optionalFiles, name) {
 			continue
@@ -98,6 +105,14 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 		maps.Copy(shared.tokenNames, parsed.names)
 	}
 	return shared, nil
+}
+
+// getUploadURLLines returns the lines that uploadURLKeysFile has, or that its absence means.
+func (shared sharedSecrets) getUploadURLLines() []string {
+	if lines := shared.tokens[uploadURLKeysFile]; lines != nil {
+		return lines
+	}
+	return []string{clusterKeyPlaceholder}
 }
 
 func (shared sharedSecrets) encodeFiles() []file {

@@ -56,6 +56,17 @@ func (authority *Authority) RotateReadURLKeys() error {
 	return authority.replaceTokens(map[string][]string{ReadURLKeysFile: keys})
 }
 
+// RotateUploadURLKeys applies RotateKeys to the keys of upload URLs. In a cluster from before release 0.7.0 those begin
+// with the cluster key, which the third rotation invalidates.
+func (authority *Authority) RotateUploadURLKeys() error {
+	return authority.replaceTokens(map[string][]string{uploadURLKeysFile: RotateKeys(authority.shared.getUploadURLLines())})
+}
+
+// RotateCallbackKeys applies RotateKeys to the keys of upload callbacks.
+func (authority *Authority) RotateCallbackKeys() error {
+	return authority.replaceTokens(map[string][]string{callbackKeysFile: RotateKeys(authority.shared.tokens[callbackKeysFile])})
+}
+
 // RotateKeys advances a list of the current, the next and the previous key. Only the current key signs. The next
 // one is accepted beforehand, so a process that has not reloaded yet accepts the signatures of one that has.
 func RotateKeys(keys []string) []string {
