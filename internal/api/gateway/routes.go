@@ -99,7 +99,7 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 		result, err = found.handle(request)
 	}
 	if isTusPath(request.URL.Path) {
-		server.addTusFields(writer.Header(), result.header)
+		server.addTusFields(writer.Header(), request, result.header, err)
 	}
 	if err != nil {
 		status := getErrorStatus(err)

@@ -21,7 +21,9 @@ const (
 	// uploadPathPrefix is followed by the name of the upload's node, a dot, and its key.
 	uploadPathPrefix = httputil.UploadsPath + "/"
 	maxMetadataBytes = 2 << 10
-	tusExposedFields = "Tus-Resumable, Tus-Version, Tus-Extension, Tus-Max-Size, Upload-Offset, Upload-Length, Upload-Metadata, Upload-Expires, " +
+	// maxRepeatedPatchBytes is the largest PATCH after which the next one may use the same connection.
+	maxRepeatedPatchBytes = 1 << 20
+	tusExposedFields      = "Tus-Resumable, Tus-Version, Tus-Extension, Tus-Max-Size, Upload-Offset, Upload-Length, Upload-Metadata, Upload-Expires, " +
 		httputil.VideoIDField
 )
 
@@ -55,12 +57,28 @@ func (server *Server) findTusRoute(path string) route {
 }
 
 // addTusFields gives every response, even an error, the fields of the protocol and those of its handler.
-func (server *Server) addTusFields(header, handlerFields http.Header) {
+func (server *Server) addTusFields(header http.Header, request *http.Request, handlerFields http.Header, err error) {
 	maps.Copy(header, http.Header{
 		"Tus-Resumable": {httputil.TusVersion}, "Tus-Version": {httputil.TusVersion}, "Tus-Extension": {"creation,termination,expiration"},
 		"Tus-Max-Size": {strconv.FormatInt(server.maxUploadBytes.Load(), 10)}, "Access-Control-Expose-Headers": {tusExposedFields},
 	})
 	maps.Copy(header, handlerFields)
+	if shouldCloseAfterTus(request, err) {
+		header.Set("Connection", "close")
+	}
+}
+
+// shouldCloseAfterTus saves a browser two wasted bodies (journal/resumable-uploads.md). Chromium repeats a request from its first
+// byte if a reused connection breaks, so a large PATCH needs a new one. And it reads a refusal only after its last byte, so
+// the node does not wait for the rest of a PATCH that the client should resume.
+func shouldCloseAfterTus(request *http.Request, err error) bool {
+	switch {
+	case request.ContentLength == 0:
+		return true
+	case err != nil:
+		return getErrorStatus(err) == http.StatusConflict || getErrorStatus(err) >= http.StatusInternalServerError
+	}
+	return request.ContentLength > maxRepeatedPatchBytes
 }
 
 func checkTusVersion(request *http.Request) error {

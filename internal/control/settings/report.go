@@ -19,7 +19,7 @@ var (
 		config.KeyHeadBytes, config.KeyHeadRegions, config.KeyCallbackURL, "upload.resumable_lifetime",
 	}
 	// sizedKeys follow a machine's memory and disks.
-	sizedKeys = []string{config.KeyCacheMemoryBytes, "http.max_connections", config.KeyRepairRate}
+	sizedKeys = []string{config.KeyCacheMemoryBytes, "http.max_connections", config.KeyRepairRate, "upload.resumable_max_bytes", "upload.resumable_max_count"}
 )
 
 // GetReport returns the effective value and the source of every key.

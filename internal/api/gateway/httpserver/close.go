@@ -40,7 +40,7 @@ func (connection *connection) waitUntilSent() error {
 // send a reset, and a client that reads only after its last write would never see the response.
 func (connection *connection) discardInput() {
 	server := connection.server
-	if _, isOpen := connection.discardFor(server.options.Timeouts.Linger); !isOpen || connection.isRefused {
+	if _, isOpen := connection.discardFor(server.options.Timeouts.Linger); !isOpen || connection.isRefused || connection.isDiscardBrief {
 		return
 	}
 	server.stalled.AddEntry(&connection.stalledEntry, 0)

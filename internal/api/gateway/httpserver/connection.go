@@ -48,6 +48,7 @@ type connection struct {
 	input          inputReader
 	reader         *bufio.Reader // buffers input
 	hasUnreadInput bool
+	isDiscardBrief bool // The handler has closed the connection, so its client is not waited for beyond Timeouts.Linger.
 	isReadingBody  bool
 	emptyLineBytes int // since the previous request
 

@@ -63,6 +63,10 @@ func (connection *connection) serveGeneralRequest() {
 		response := &bufferedResponse{header: http.Header{}}
 		connection.server.options.Handler.ServeHTTP(response, request)
 		body.checkComplete()
+		if response.header.Get("Connection") == "close" {
+			response.header.Del("Connection") // EndHeader writes it.
+			writer.isClosing, connection.isDiscardBrief = true, true
+		}
 		response.send(writer, request.Method == http.MethodHead)
 	}
 	writer.isHTTP10 = false
