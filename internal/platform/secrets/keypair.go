@@ -16,6 +16,8 @@ type listenerKeyPair struct {
 	use                      CertificateUse
 	certificatePath, keyPath string
 	current                  atomic.Pointer[certificateChain]
+	// host is the name by which viewers reach the node. It is nil except for a PublicCertificate that has been renewed.
+	host atomic.Pointer[string]
 }
 
 // certificateChain is a key pair with its parsed certificates, the leaf first.
@@ -71,7 +73,7 @@ func (listener *listenerKeyPair) readChain() (chain *certificateChain, err error
 	return chain, nil
 }
 
-// readValidChain is readChain, and fails unless every certificate is valid now.
+// readValidChain is readChain, and fails unless every certificate is valid now, or if only the current chain names the host.
 func (listener *listenerKeyPair) readValidChain() (*certificateChain, error) {
 	chain, err := listener.readChain()
 	if err != nil {
@@ -82,7 +84,20 @@ func (listener *listenerKeyPair) readValidChain() (*certificateChain, error) {
 			return nil, fmt.Errorf("%s_certificate_file=%q: %w", settingPrefixes[listener.use], listener.certificatePath, err)
 		}
 	}
+	if err := listener.checkHost(chain); err != nil && listener.checkHost(listener.current.Load()) == nil {
+		return nil, err
+	}
 	return chain, nil
+}
+
+func (listener *listenerKeyPair) checkHost(chain *certificateChain) error {
+	if host := listener.host.Load(); host != nil {
+		if err := chain.verifyHost(*host); err != nil {
+			return fmt.Errorf("%s_certificate_file=%q does not name the host of the node's URL: %w",
+				settingPrefixes[listener.use], listener.certificatePath, err)
+		}
+	}
+	return nil
 }
 
 func (chain *certificateChain) getExpiry() time.Time {

@@ -3,7 +3,6 @@ package secrets
 import (
 	"bytes"
 	"crypto/tls"
-	"fmt"
 	"slices"
 )
 
@@ -30,16 +29,16 @@ func (credentials *Credentials) AddPublicCertificate(configuration *tls.Config, 
 
 // Renew rereads the files, and reports whether it has replaced the certificate. It keeps the current one if the files
 // are invalid or expired, or if only the current one names host. It also fails if the certificate in use lacks host.
+// From then on, Reload and InspectCertificates apply the same rule to the files.
 func (public *PublicCertificate) Renew(host string) (isRenewed bool, err error) {
+	public.listener.host.Store(&host)
 	current := public.listener.current.Load()
 	next, err := public.listener.readValidChain()
 	if err != nil {
 		return false, err
 	}
-	if err = next.verifyHost(host); err != nil {
-		err = fmt.Errorf("http.public_certificate_file=%q does not name the host of the node's URL: %w", public.listener.certificatePath, err)
-	}
-	if slices.EqualFunc(next.pair.Certificate, current.pair.Certificate, bytes.Equal) || err != nil && current.verifyHost(host) == nil {
+	err = public.listener.checkHost(next)
+	if slices.EqualFunc(next.pair.Certificate, current.pair.Certificate, bytes.Equal) {
 		return false, err
 	}
 	return public.listener.current.CompareAndSwap(current, next), err // A concurrent Reload takes precedence.

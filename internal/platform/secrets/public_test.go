@@ -63,12 +63,20 @@ func TestPublicCertificateIsSelectedByNameAndRenewed(t *testing.T) {
 		} else {
 			expectErrorText(t, err, step.expectedError)
 		}
+		// A restart would load these files, and a reload follows every change of a token.
+		statuses := credentials.InspectCertificates()
+		restartError, reloadErr := statuses[len(statuses)-1].RestartError, credentials.Reload()
+		if (restartError == "") != (err == nil) || (reloadErr == nil) != (err == nil) {
+			t.Errorf("expectedError=%q: restartError=%q reloadErr=%v", step.expectedError, restartError, reloadErr)
+		}
 		if expectSubject(host, step.expectedSubject); isRenewed != (step.expectedSubject == "second") {
 			t.Errorf("expectedError=%q: isRenewed=%t", step.expectedError, isRenewed)
 		}
 	}
+	// The map has a node's former URL until `cluster set-urls`, which must prevent no reload.
 	_, err = public.Renew("west-0.video.example.com")
 	expectErrorText(t, err, "does not name the host")
+	testsupport.RequireSuccess(t, credentials.Reload())
 }
 
 func TestBrowserCAIsValidOnlyForTheNodes(t *testing.T) {
