@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { OriginHealth } from "./src/origins.js";
 import { VideoSource } from "./src/source.js";
@@ -119,6 +121,27 @@ test("a slow range overlaps with the next one, which a seek aborts", async (t) =
     "bytes=2097152-3145727",
   ]);
   await waitUntil(() => node.openResponseCount === 0);
+});
+
+test("an open video keeps no range that it has read ahead and served", async (t) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc");
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => (nowMs += 1000)); // Every range is slow enough to read ahead.
+  const video = openVideo([await startNode(t)]);
+  const servedChunks = [];
+  for (let count = 0; count < 4; count++) {
+    await requestRange(video, "bytes=0-");
+    for await (const { bytes } of video.serveRequest(`bytes=${RANGE_BYTES}-`, signal)) {
+      servedChunks.push({ sizeBytes: bytes?.length ?? 0, buffer: bytes && new WeakRef(bytes.buffer) });
+    }
+  }
+  await waitUntil(() => {
+    performance.now.mock.resetCalls(); // Their stack traces refer to the downloads.
+    collectGarbage();
+    return servedChunks.reduce((sum, { sizeBytes, buffer }) => sum + (buffer?.deref() ? sizeBytes : 0), 0) < RANGE_BYTES;
+  });
+  video.close();
 });
 
 test("a closed video prefetches nothing", async (t) => {

@@ -1,8 +1,8 @@
 // Plays Coralreel videos in media elements, straight from the nodes. docs/player.md describes its use.
 
 import { OriginHealth } from "./origins.js";
-import { CLAIM_REQUEST, MEDIA_PATH, MEDIA_REQUEST } from "./protocol.js";
-import { VideoSource } from "./source.js";
+import { CLAIM_REQUEST, MEDIA_PATH, MEDIA_REQUEST, PROBE_KEY } from "./protocol.js";
+import { raceWithTimeout, VideoSource } from "./source.js";
 import { Video } from "./video.js";
 
 export { ReadError } from "./request.js";
@@ -12,6 +12,8 @@ export { ReadError } from "./request.js";
 
 /** More prefetches would delay the video that plays, and occupy the browser's six connections to a node. */
 const MAX_CONCURRENT_PREFETCHES = 2;
+/** A worker whose installation has failed, or that lacks worker.js, never takes control of the page. */
+const CONTROL_TIMEOUT_MS = 30_000;
 
 /**
  * @typedef {object} PlayerOptions
@@ -35,7 +37,7 @@ const MAX_CONCURRENT_PREFETCHES = 2;
  */
 
 /**
- * Registers the service worker, and returns once it controls the page.
+ * Registers the service worker, and returns once it relays the requests of the page.
  * @param {PlayerOptions} options
  * @returns {Promise<Player>}
  */
@@ -48,6 +50,15 @@ export async function createPlayer({ workerURL, workerScope, hedgeDelayMs = 250,
   if (!location.href.startsWith(scope)) {
     throw new Error(`the service worker's scope=${scope} does not include the page: set workerScope`);
   }
+  await raceWithTimeout([waitForControl(container)], CONTROL_TIMEOUT_MS, new AbortController().signal);
+  if ((await (await fetch(location.origin + MEDIA_PATH + PROBE_KEY)).text()) !== PROBE_KEY) {
+    throw new Error("the page's service worker does not import worker.js: a former version stays active until the site's tabs are closed");
+  }
+  return new Player(new OriginHealth(hedgeDelayMs), timeoutMs);
+}
+
+/** @param {ServiceWorkerContainer} container */
+async function waitForControl(container) {
   const { active } = await container.ready;
   // A page has no controller at its first visit and after a forced reload.
   if (container.controller !== active) {
@@ -56,7 +67,6 @@ export async function createPlayer({ workerURL, workerScope, hedgeDelayMs = 250,
       active?.postMessage(CLAIM_REQUEST);
     });
   }
-  return new Player(new OriginHealth(hedgeDelayMs), timeoutMs);
 }
 
 /** @type {Map<string, Video>} The open videos of all players of the page, by key. */

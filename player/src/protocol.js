@@ -3,6 +3,8 @@
 // any number of "chunk" messages, and "end" or "error". Any message from the worker on the port cancels the request.
 
 export const MEDIA_PATH = "/.coralreel/media/";
+/** The worker itself answers MEDIA_PATH + PROBE_KEY, with that key as the body. */
+export const PROBE_KEY = "coralreel-probe";
 export const MEDIA_REQUEST = "coralreel-media-request";
 /** Asks the worker to control a page that was loaded without it. */
 export const CLAIM_REQUEST = "coralreel-claim-request";

@@ -79,7 +79,8 @@ export class Video {
     const download = this.#prefetch?.includesOffset(startOffset) ? this.#prefetch : readAhead;
     const endOffset = Math.min(download?.endOffset ?? getRangeEndOffset(startOffset), bounds[2] === "" ? Infinity : Number(bounds[2]) + 1);
     const signal = AbortSignal.any([requestSignal, this.#abortController.signal]);
-    signal.addEventListener("abort", () => readAhead?.abort());
+    const abortReadAhead = () => readAhead?.abort();
+    signal.addEventListener("abort", abortReadAhead);
     const startTime = performance.now();
     let offset = startOffset;
     this.#isStarted = true;
@@ -107,6 +108,10 @@ export class Video {
       } else {
         yield { type: "error", message: String(error) };
       }
+    } finally {
+      // A listener keeps a signal of AbortSignal.any alive until the video is closed, and with it the bytes of readAhead.
+      signal.removeEventListener("abort", abortReadAhead);
+      abortReadAhead();
     }
   }
 

@@ -1,7 +1,7 @@
 // The service worker relays the requests of media elements to their page, which has the URLs and the prefetched bytes.
 // It has no state, so the browser may stop it at any time. It ignores all other requests, so another worker can import it.
 
-import { CLAIM_REQUEST, MEDIA_PATH, MEDIA_REQUEST } from "./protocol.js";
+import { CLAIM_REQUEST, MEDIA_PATH, MEDIA_REQUEST, PROBE_KEY } from "./protocol.js";
 
 /** @import { MediaReply, MediaRequest } from "./protocol.js" */
 
@@ -16,7 +16,8 @@ scope.addEventListener("message", (event) => {
 scope.addEventListener("fetch", (event) => {
   const prefix = scope.location.origin + MEDIA_PATH;
   if (event.request.url.startsWith(prefix)) {
-    event.respondWith(relayRequest(event, event.request.url.slice(prefix.length)));
+    const key = event.request.url.slice(prefix.length);
+    event.respondWith(key === PROBE_KEY ? new Response(key) : relayRequest(event, key));
   }
 });
 

@@ -173,6 +173,7 @@ func (site *playerSite) checkExampleFeed() {
 	const deletedIndex = 12
 	admintest.WaitUntil(site, func() error { return site.cluster.Client.Delete(site.Context(), site.ids[deletedIndex]) })
 	site.RunActions(chromedp.Navigate(site.url))
+	site.waitForCondition(`document.querySelector("article") !== null`) // A reload during createPlayer could abort its request.
 	// A forced reload bypasses the service worker.
 	_, err := chromedp.RunResponse(site.GetContext(), chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
 		_, err := cdp.Call(ctx, target, page.Reload, page.ReloadParams{IgnoreCache: new(true)})
