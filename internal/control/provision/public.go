@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
@@ -69,7 +70,14 @@ func (p *plan) planPublicURL(process *processPlan, region, explicitURL, listenAd
 		return "", fmt.Errorf("public url=%q: expected https and a DNS name, such as https://{node}.video.example.com:{port}, "+
 			"with no other placeholder than {node}, {region} and {port}", publicURL)
 	}
-	process.publicHost, process.publicPort = normalizeName(parsed.Hostname()), cmp.Or(parsed.Port(), "443")
+	if explicitURL == "" && parsed.Path != "" {
+		return "", fmt.Errorf("public url=%q has path=%q, below which a node serves nothing: put {node} in the host", publicURL, parsed.Path)
+	}
+	port, err := strconv.ParseUint(cmp.Or(parsed.Port(), "443"), 10, 16)
+	if err != nil || port == 0 {
+		return "", fmt.Errorf("public url=%q: expected a port from 1 to 65535", publicURL)
+	}
+	process.publicHost, process.publicPort = normalizeName(parsed.Hostname()), strconv.FormatUint(port, 10)
 	if explicitURL == "" && p.kubernetes == nil && process.publicPort != listenPort {
 		return "", fmt.Errorf("public url=%q has port=%s, but the node listens on port=%s: end public.url with :{port}, or set "+
 			"http.listen_address; for a translated port, give the node a url of its own", publicURL, process.publicPort, listenPort)

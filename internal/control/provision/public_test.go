@@ -53,6 +53,8 @@ func TestInvalidPublicTablesAreRefused(t *testing.T) {
 		{ExampleTopology, "{node}.video.example.com", "192.0.2.1", "a DNS name"},
 		{ExampleTopology, "{node}", "{region}", "already used by east-0.example.com"},
 		{ExampleTopology, ":{port}", "", "port=443, but the node listens on port=7000"},
+		{ExampleTopology, "{node}.video.example.com:{port}", "video.example.com:{port}/{node}", "serves nothing"},
+		{ExampleKubernetesTopology, "{node}.video.example.com", "{node}.video.example.com:70000", "from 1 to 65535"},
 		{ExampleTopology, "[public]", "[public]\nkey_file = '/key'", "must be set together"},
 		{ExampleKubernetesTopology, "[public]", "[public]\nkey_file = '/key'\ncertificate_file = '/key'", "Secret"},
 		{ExampleKubernetesTopology, "[kubernetes]", "[kubernetes]\npublic_access = 'ingress'", "host_port"},
