@@ -46,9 +46,10 @@ type testNode struct {
 
 func (cluster *testCluster) GetMap() *clustermap.Map { return cluster.clusterMap.Load() }
 
-// runCluster calls test at a random phase of the rounds, once those run.
+// runCluster calls test at a seeded phase of the rounds, once those run.
 func runCluster(t *testing.T, clusterMap *clustermap.Map, test func(t *testing.T, cluster *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
+		seedBubble(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		cluster := &testCluster{ctx: ctx}
 		cluster.clusterMap.Store(clusterMap)
