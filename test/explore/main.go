@@ -1,9 +1,10 @@
 // Command explore runs the simulation, directed scenarios included, and the property tests with new seeds.
 //
 //	go run ./test/explore [-duration 10m] [-run PATTERN]
+//	go run ./test/explore -replay
 //
 // Run it from the module's root. It appends the command that replays each failure to
-// test/explore/failed-seeds.txt, which CI runs, and exits with status 1 if it found any.
+// test/explore/failed-seeds.txt, and exits with status 1 if it found any. CI runs those commands with -replay.
 package main
 
 import (
@@ -33,8 +34,15 @@ func main() {
 	duration := flag.Duration("duration", 10*time.Minute, "start no new run after this time")
 	pattern := flag.String("run", "", "explore only the tests that match this pattern of go test")
 	listPath := flag.String("list", "test/explore/failed-seeds.txt", "the file that the replay commands are appended to")
+	isReplay := flag.Bool("replay", false, "run the commands in that file instead")
 	flag.Parse()
-	if err := exploreSeeds(*duration, *pattern, *listPath); err != nil {
+	var err error
+	if *isReplay {
+		err = replayFailures(context.Background(), *listPath)
+	} else {
+		err = exploreSeeds(*duration, *pattern, *listPath)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "explore:", err)
 		os.Exit(1)
 	}
@@ -75,11 +83,16 @@ func exploreSeeds(duration time.Duration, pattern, listPath string) error {
 	return err
 }
 
-func runSuite(ctx context.Context, suite suite, seed uint64, results *results) error {
-	command := exec.CommandContext(ctx, suite.executable, append(suite.listArguments(seed), "-test.timeout", "30m")...)
-	command.Dir = suite.packagePath
+func newTestCommand(ctx context.Context, executable, packagePath string, arguments []string) *exec.Cmd {
+	command := exec.CommandContext(ctx, executable, append(arguments, "-test.timeout", "30m")...)
+	command.Dir = packagePath
 	command.Env = append(command.Environ(),
 		fmt.Sprintf("GOMAXPROCS=%d", coresPerProcess), fmt.Sprintf("GOMEMLIMIT=%dGiB", memoryGiBPerProcess))
+	return command
+}
+
+func runSuite(ctx context.Context, suite suite, seed uint64, results *results) error {
+	command := newTestCommand(ctx, suite.executable, suite.packagePath, suite.listArguments(seed))
 	output, err := command.CombinedOutput()
 	if err == nil || ctx.Err() != nil {
 		return ctx.Err()

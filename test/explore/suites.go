@@ -71,12 +71,11 @@ func buildSuites(ctx context.Context, pattern, buildDirectory string) (suites []
 		if len(testNames) == 0 {
 			continue
 		}
-		added := describeProperties("./"+directory, filepath.Join(buildDirectory, fmt.Sprint(len(suites), ".test")), testNames)
-		output, err := exec.CommandContext(ctx, "go", "test", "-c", "-o", added.executable, added.packagePath).CombinedOutput()
+		executable, err := buildPackage(ctx, "./"+directory, buildDirectory)
 		if err != nil {
-			return nil, fmt.Errorf("compile package=%s: %w\n%s", added.packagePath, err, output)
+			return nil, err
 		}
-		suites = append(suites, added)
+		suites = append(suites, describeProperties("./"+directory, executable, testNames))
 	}
 	if len(suites) == 0 {
 		return nil, fmt.Errorf("no simulation or property test matches pattern=%q", pattern)
@@ -84,14 +83,26 @@ func buildSuites(ctx context.Context, pattern, buildDirectory string) (suites []
 	return suites, nil
 }
 
+// buildPackage compiles the tests of a package, with the overlay for exact replay if it is a simulation.
+func buildPackage(ctx context.Context, packagePath, buildDirectory string) (executable string, err error) {
+	outputDirectory, err := os.MkdirTemp(buildDirectory, "")
+	if err != nil {
+		return "", err
+	}
+	if slices.ContainsFunc(listSimulations(), func(simulated simulation) bool { return simulated.packagePath == packagePath }) {
+		return replay.BuildTest(ctx, replay.Build{Package: packagePath}, outputDirectory)
+	}
+	executable = filepath.Join(outputDirectory, "properties.test")
+	if output, err := exec.CommandContext(ctx, "go", "test", "-c", "-o", executable, packagePath).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("compile package=%s: %w\n%s", packagePath, err, output)
+	}
+	return executable, nil
+}
+
 func (simulated simulation) buildExecutable(
 	ctx context.Context, buildDirectory string,
 ) (executable string, testNames []string, err error) {
-	outputDirectory, err := os.MkdirTemp(buildDirectory, "")
-	if err != nil {
-		return "", nil, err
-	}
-	executable, err = replay.BuildTest(ctx, replay.Build{Package: simulated.packagePath}, outputDirectory)
+	executable, err = buildPackage(ctx, simulated.packagePath, buildDirectory)
 	if err != nil {
 		return "", nil, err
 	}

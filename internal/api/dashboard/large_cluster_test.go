@@ -110,6 +110,7 @@ func TestLargeClusterStaysReadable(t *testing.T) {
 	b.RunActions(chromedp.Reload())
 	b.waitForText("central-310 Failed volumes")
 	b.waitForValue(`document.getElementById("node-measure").value`, "reads")
+	b.waitForText("399 reads/s") // The first rates change the page's height, which would move the detail after it is revealed.
 	b.RunActions(chromedp.EmulateViewport(400, 800), chromedp.Click(chromedp.CSS(`[data-node="east-5"]`)))
 	b.waitForText("east-5 Healthy")
 	b.waitForValue(`[document.getElementById("node-detail").getBoundingClientRect()].every(({top, bottom}) => top >= 0 && bottom < innerHeight + 1)`, "true")

@@ -1,12 +1,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"sync"
-
-	"github.com/coralreel/coralreel/internal/testutil/replay"
 )
 
 // indexDirectory holds the S3 index, which has a simulation of its own.
@@ -18,15 +14,6 @@ func (guard guard) isInIndex() bool { return strings.HasPrefix(guard.path, index
 func listIndexArguments(seed uint64) []string {
 	const seedCount = 1000
 	return []string{"-seed", fmt.Sprint(seed * seedCount), "-seeds", fmt.Sprint(seedCount), "-test.failfast"}
-}
-
-var firstIndexBuild sync.Once
-
-// buildIndexMutant makes the other builds wait for the first, so that only one compiles SQLite.
-func buildIndexMutant(ctx context.Context, build replay.Build, directory string) (string, error) {
-	buildOnce := sync.OnceValues(func() (string, error) { return replay.BuildTest(ctx, build, directory) })
-	firstIndexBuild.Do(func() { _, _ = buildOnce() })
-	return buildOnce()
 }
 
 func listIndexGuards() []guard {

@@ -28,8 +28,8 @@ import (
 
 const (
 	simulationPackage = "./internal/datapath/simulation"
-	// coresPerMutant is about how many cores one incremental build keeps busy.
-	coresPerMutant = 3
+	// coresPerMutant leaves memory for each simulation.
+	coresPerMutant = 2
 )
 
 // options are the command's flags.
@@ -68,12 +68,21 @@ func evaluateGuards(ctx context.Context, options options) error {
 	guards := slices.DeleteFunc(listAllGuards(), func(guard guard) bool {
 		return !strings.Contains(guard.description, options.filter)
 	})
+	directory, err := os.MkdirTemp("", "coralreel-mutate-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	executables, err := buildMutants(ctx, guards, directory)
+	if err != nil {
+		return err
+	}
 	rows, errs := make([]string, len(guards)), make([]error, len(guards))
 	var workers errgroup.Group
 	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerMutant))
 	for index, guard := range guards {
 		workers.Go(func() (err error) {
-			rows[index], err = evaluateGuard(ctx, guard, options)
+			rows[index], err = evaluateGuard(ctx, guard, executables[guard.description], options)
 			if err != nil {
 				errs[index] = fmt.Errorf("guard=%q: %w", guard.description, err)
 			}
@@ -86,16 +95,14 @@ func evaluateGuards(ctx context.Context, options options) error {
 }
 
 // evaluateGuard returns the guard's table row, or an error if its test passes without it.
-func evaluateGuard(ctx context.Context, guard guard, options options) (row string, err error) {
-	directory, err := os.MkdirTemp("", "coralreel-mutate-")
+func evaluateGuard(ctx context.Context, guard guard, executable string, options options) (row string, err error) {
+	// Exact replay gives concurrent mutants the same names for temporary directories.
+	directory, err := os.MkdirTemp(filepath.Dir(executable), "")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(directory)
-	executable, err := buildMutant(ctx, guard, directory)
-	if err != nil {
-		return "", err
-	}
+	mutant := mutant{executable, []string{"TMPDIR=" + directory, mutantVariable + "=" + guard.description}}
 	pattern := regexp.MustCompile(`VIOLATION at \S+ (.*)`)
 	if guard.hasOwnTests() {
 		pattern = regexp.MustCompile(`_test\.go:\d+: (.{1,100})`)
@@ -108,7 +115,7 @@ func evaluateGuard(ctx context.Context, guard guard, options options) (row strin
 		} else if !guard.hasOwnTests() {
 			arguments = append(arguments, "-seed", fmt.Sprint(seed))
 		}
-		violations = findViolations(ctx, executable, pattern, arguments...)
+		violations = mutant.findViolations(ctx, pattern, arguments...)
 		if len(violations) == 0 {
 			return "", fmt.Errorf("test=%s reports no violation without the guard\nreplay: go run %s/mutate -only %q -seed %d",
 				guard.test, simulationPackage, guard.description, seed)
@@ -116,46 +123,70 @@ func evaluateGuard(ctx context.Context, guard guard, options options) (row strin
 	}
 	seedResult := "not run"
 	if options.scheduleCount > 0 && !guard.hasOwnTests() {
-		failures := findViolations(ctx, executable, pattern, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(options.scheduleCount))
+		failures := mutant.findViolations(ctx, pattern, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(options.scheduleCount))
 		seedResult = fmt.Sprintf("%d of %d", len(failures), options.scheduleCount)
 	}
 	return fmt.Sprintf("| %s | `%s` | %s | %s |\n", guard.description, guard.test, violations[0], seedResult), nil
 }
 
-// removeGuard returns the content of the guard's file without the guard.
-func removeGuard(moduleDirectory string, guard guard) (string, error) {
-	source, err := os.ReadFile(filepath.Join(moduleDirectory, guard.path))
-	if err != nil {
-		return "", err
+// buildMutants returns the executable of each guard, by its description. The guards of one test package share one,
+// except those outside functions, which cannot be selected at run time.
+func buildMutants(ctx context.Context, guards []guard, directory string) (executables map[string]string, err error) {
+	type buildKey struct{ testPackage, onlyGuard string }
+	guardsByBuild := map[buildKey][]guard{}
+	for _, guard := range guards {
+		file, err := loadSourceFile(guard.path)
+		if err != nil {
+			return nil, err
+		}
+		function, err := file.findFunction(guard)
+		if err != nil {
+			return nil, err
+		}
+		key := buildKey{testPackage: simulationPackage}
+		if guard.hasOwnTests() {
+			key.testPackage = "./" + filepath.Dir(guard.path)
+		}
+		if function == nil {
+			key.onlyGuard = guard.description
+		}
+		guardsByBuild[key] = append(guardsByBuild[key], guard)
 	}
-	if matchCount := strings.Count(string(source), guard.original); matchCount != 1 {
-		return "", fmt.Errorf("path=%s has matchCount=%d of %q, expected 1: update listGuards", guard.path, matchCount, guard.original)
+	executables = map[string]string{}
+	for key, buildGuards := range guardsByBuild {
+		executable, err := buildCombinedMutants(ctx, key.testPackage, buildGuards, directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, guard := range buildGuards {
+			executables[guard.description] = executable
+		}
 	}
-	return strings.Replace(string(source), guard.original, guard.replacement, 1), nil
+	return executables, nil
 }
 
-// buildMutant compiles the guard's test package without the guard, and returns the path of the executable.
-func buildMutant(ctx context.Context, guard guard, directory string) (string, error) {
-	mutatedSource, err := removeGuard(".", guard)
+func buildCombinedMutants(ctx context.Context, testPackage string, guards []guard, directory string) (executable string, err error) {
+	contents, err := combineMutants(".", guards)
 	if err != nil {
 		return "", err
 	}
-	testPackage := simulationPackage
-	if guard.hasOwnTests() {
-		testPackage = "./" + filepath.Dir(guard.path)
+	outputDirectory, err := os.MkdirTemp(directory, "")
+	if err != nil {
+		return "", err
 	}
-	build := replay.Build{Package: testPackage, ReplacedFiles: map[string]string{guard.path: mutatedSource}}
-	if guard.isInIndex() {
-		return buildIndexMutant(ctx, build, directory)
-	}
-	return replay.BuildTest(ctx, build, directory)
+	return replay.BuildTest(ctx, replay.Build{Package: testPackage, ReplacedFiles: contents}, outputDirectory)
+}
+
+// mutant is an executable with the environment variables that remove one guard from it.
+type mutant struct {
+	executable  string
+	environment []string
 }
 
 // findViolations runs tests, and returns the violations that they report. A panic or a timeout is none.
-func findViolations(ctx context.Context, executable string, pattern *regexp.Regexp, arguments ...string) (violations []string) {
-	command := exec.CommandContext(ctx, executable, append(arguments, "-test.timeout", "30m")...)
-	// Exact replay gives concurrent mutants the same names for temporary directories.
-	command.Env = append(command.Environ(), "TMPDIR="+filepath.Dir(executable))
+func (mutant mutant) findViolations(ctx context.Context, pattern *regexp.Regexp, arguments ...string) (violations []string) {
+	command := exec.CommandContext(ctx, mutant.executable, append(arguments, "-test.timeout", "30m")...)
+	command.Env = append(command.Environ(), mutant.environment...)
 	output, _ := command.CombinedOutput() // A mutant is expected to fail.
 	for _, match := range pattern.FindAllSubmatch(output, -1) {
 		violations = append(violations, string(match[1]))
