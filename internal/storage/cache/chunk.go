@@ -39,9 +39,9 @@ func (chunk Chunk) Release() {
 }
 
 // copiedSendCount is the number of sends that copy from a segment before sendfile is used: the later
-// replacement of its pages costs as much as sendfile saves in about that many sends.
-// See journal/hot-serving.md.
-const copiedSendCount = 32
+// replacement of its pages costs as much as sendfile saves in about that many sends, which are one view of a full segment.
+// See journal/passes-per-byte.md.
+const copiedSendCount = 8
 
 // ShareFile returns the file and the offset that hold Data, for sendfile. The descriptor is valid
 // until Release. The pages stay unchanged for as long as a socket references them, even after
