@@ -3,7 +3,6 @@ package loadgen
 import (
 	"cmp"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fastjson"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -168,29 +169,30 @@ func (o *operation) requestPlayURLs(a *attempt, connection net.Conn, memory *buf
 	return response.isReusable, nil
 }
 
+// playResponseParsers replace encoding/json, which took a twelfth of the generator's CPU time in the small mix.
+var playResponseParsers fastjson.ParserPool
+
 func (page *feedPage) parseResponse(r *region) error {
-	var document struct {
-		Videos []struct {
-			URLs          []string `json:"urls"`
-			PrefetchBytes int64    `json:"prefetch_bytes"`
-			Error         string   `json:"error"`
-		} `json:"videos"`
-	}
+	parser := playResponseParsers.Get()
+	defer playResponseParsers.Put(parser)
 	page.mutex.Lock()
 	defer page.mutex.Unlock()
-	if err := json.Unmarshal(page.response, &document); err != nil {
+	document, err := parser.ParseBytes(page.response)
+	if err != nil {
 		return err
 	}
-	if len(document.Videos) != len(page.entries) {
-		return fmt.Errorf("videoCount=%d expectedCount=%d", len(document.Videos), len(page.entries))
+	videos := document.GetArray("videos")
+	if len(videos) != len(page.entries) {
+		return fmt.Errorf("videoCount=%d expectedCount=%d", len(videos), len(page.entries))
 	}
-	for index, video := range document.Videos {
-		if len(video.URLs) == 0 || len(video.URLs) > playURLCount || video.PrefetchBytes <= 0 {
-			return fmt.Errorf("urlCount=%d prefetchBytes=%d error=%q", len(video.URLs), video.PrefetchBytes, video.Error)
+	for index, video := range videos {
+		urls, prefetchBytes := video.GetArray("urls"), video.GetInt64("prefetch_bytes")
+		if len(urls) == 0 || len(urls) > playURLCount || prefetchBytes <= 0 {
+			return fmt.Errorf("urlCount=%d prefetchBytes=%d error=%q", len(urls), prefetchBytes, video.GetStringBytes("error"))
 		}
-		page.entries[index].prefetchBytes = video.PrefetchBytes
+		page.entries[index].prefetchBytes = prefetchBytes
 		if page.run.Workload.IsSteered {
-			if err := page.entries[index].setURLs(r, video.URLs); err != nil {
+			if err := page.entries[index].setURLs(r, urls); err != nil {
 				return err
 			}
 		}
@@ -198,9 +200,10 @@ func (page *feedPage) parseResponse(r *region) error {
 	return nil
 }
 
-func (entry *playEntry) setURLs(r *region, urls []string) error {
+func (entry *playEntry) setURLs(r *region, urls []*fastjson.Value) error {
+	entry.route.endpoints, entry.route.Sources = slices.Grow(entry.route.endpoints, len(urls)), slices.Grow(entry.route.Sources, len(urls))
 	for index, url := range urls {
-		_, address, _ := strings.Cut(url, "://")
+		_, address, _ := strings.Cut(string(url.GetStringBytes()), "://")
 		host, _, _ := strings.Cut(address, "/")
 		e := r.endpointByHost[host]
 		if e == nil {
