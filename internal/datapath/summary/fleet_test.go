@@ -24,6 +24,8 @@ type feedModel struct {
 	viralReadsPerSecond float64
 	sessionLength       int // The videos of one viewer, who starts without connections.
 	hasViewers          bool
+	// prefetchShare is the share of the reads that take only the first chunk.
+	prefetchShare float64
 
 	summary wire.RegionSummary
 }
@@ -87,12 +89,16 @@ func (model *feedModel) run(clusterMap *clustermap.Map, seed uint64) (result fee
 			}
 			ranking = ranker.AppendRanking(ranking[:0], request, model)
 			node := ranking[0]
-			counters[node].addRead(request.ID, request.ID.GetSizeBytes())
+			readBytes := request.ID.GetSizeBytes()
+			if model.prefetchShare > 0 && random.Float64() < model.prefetchShare {
+				readBytes = videoid.ChunkBytes
+			}
+			counters[node].addRead(request.ID, 0, readBytes)
 			if !isMeasured {
 				continue
 			}
 			readCount++
-			nodeBytes[node] += float64(request.ID.GetSizeBytes())
+			nodeBytes[node] += float64(readBytes)
 			if !slices.Contains(connected, node) {
 				connected, connectionCount = append(connected, node), connectionCount+1
 			}
@@ -146,6 +152,7 @@ func BenchmarkFleet(b *testing.B) {
 	}{
 		{"mix", feedModel{}},
 		{"mix/viewers", feedModel{hasViewers: true}},
+		{"feed/viewers", feedModel{hasViewers: true, prefetchShare: 10.0 / 11}},
 		{"viral", feedModel{viralReadsPerSecond: 67_000}},
 		{"viral/viewers", feedModel{viralReadsPerSecond: 67_000, hasViewers: true}},
 	} {

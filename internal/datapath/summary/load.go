@@ -30,20 +30,24 @@ type loadCounter struct {
 	totalBytes atomic.Int64
 
 	mutex     sync.Mutex
-	log       []wire.LoadSample // BytesPerSecond holds bytes.
+	log       []wire.LoadSample // Its rates hold totals.
 	drainedAt time.Time
 }
 
-func (counter *loadCounter) addRead(id videoid.ID, sizeBytes int64) {
-	loadBytes := sizeBytes + requestLoadBytes
+func (counter *loadCounter) addRead(id videoid.ID, start, end int64) {
+	loadBytes := end - start + requestLoadBytes
 	totalBytes := counter.totalBytes.Add(loadBytes)
 	sampledBytes := (totalBytes/samplingBytes - (totalBytes-loadBytes)/samplingBytes) * samplingBytes
 	if sampledBytes == 0 {
 		return
 	}
+	sample := wire.LoadSample{Hash: id.GetHash(), SizeBytes: id.GetSizeBytes(), BytesPerSecond: float32(sampledBytes)}
+	if start == 0 {
+		sample.StartsPerSecond = float32(sampledBytes) / float32(loadBytes)
+	}
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
-	counter.log = append(counter.log, wire.LoadSample{Hash: id.GetHash(), SizeBytes: id.GetSizeBytes(), BytesPerSecond: float32(sampledBytes)})
+	counter.log = append(counter.log, sample)
 	if len(counter.log) == maxLogLength {
 		counter.log = reduceSamples(counter.log, maxLogLength/4)
 	}
@@ -57,9 +61,14 @@ func (counter *loadCounter) drainSamples(now time.Time) []wire.LoadSample {
 	elapsed := max(now.Sub(counter.drainedAt), roundInterval*3/4) // The poll of a second root must not inflate one read.
 	counter.log, counter.drainedAt = counter.log[:0], now
 	for index := range samples {
-		samples[index].BytesPerSecond /= float32(elapsed.Seconds())
+		scaleSample(&samples[index], 1/float32(elapsed.Seconds()))
 	}
 	return samples
+}
+
+func scaleSample(sample *wire.LoadSample, factor float32) {
+	sample.BytesPerSecond *= factor
+	sample.StartsPerSecond *= factor
 }
 
 // reduceSamples merges the samples of each video in place. If more than maxCount remain, it selects that many at most by
@@ -72,6 +81,7 @@ func reduceSamples(samples []wire.LoadSample, maxCount int) []wire.LoadSample {
 		total += float64(sample.BytesPerSecond)
 		if last := len(merged) - 1; last >= 0 && merged[last].Hash == sample.Hash {
 			merged[last].BytesPerSecond += sample.BytesPerSecond
+			merged[last].StartsPerSecond += sample.StartsPerSecond
 		} else {
 			merged = append(merged, sample)
 		}
@@ -85,7 +95,7 @@ func reduceSamples(samples []wire.LoadSample, maxCount int) []wire.LoadSample {
 		remainder += float64(sample.BytesPerSecond)
 		if load := math.Floor(remainder/step) * step; load > 0 && len(selected) < maxCount {
 			remainder -= load
-			sample.BytesPerSecond = float32(load)
+			scaleSample(&sample, float32(load)/sample.BytesPerSecond)
 			selected = append(selected, sample)
 		}
 	}

@@ -15,9 +15,10 @@ const (
 	// A further node has to fetch and cache the video, so it must get at least this much of it.
 	minNodeViewsPerSecond = 0.5
 	minNodeBytesPerSecond = 2 << 20
-	// A video is shared once each node that would cache it gets this many views, and the region minSharedViewsPerSecond.
-	minSharedNodeViewsPerSecond = 0.1
-	minSharedViewsPerSecond     = 10
+	// A video is shared once each node that would cache it gets this many starts, and the region minSharedStartsPerSecond.
+	// A prefetch counts like a view, because either saves a connection at a home node.
+	minSharedNodeStartsPerSecond = 0.1
+	minSharedStartsPerSecond     = 10
 	// maxSharedCacheShare bounds the part of each cache that shared videos take.
 	maxSharedCacheShare = 0.5
 
@@ -43,7 +44,7 @@ func (state *popularity) addRound(samples []wire.LoadSample, nodeCount int) {
 	state.totalBytesPerSecond = max(state.totalBytesPerSecond*(1-roundWeight)+roundTotal*roundWeight, roundTotal/2)
 	previous := make(map[uint64]int, len(state.estimates))
 	for index := range state.estimates {
-		state.estimates[index].BytesPerSecond *= 1 - roundWeight
+		scaleSample(&state.estimates[index], 1-roundWeight)
 		previous[state.estimates[index].Hash] = index
 	}
 	for _, sample := range samples {
@@ -52,10 +53,12 @@ func (state *popularity) addRound(samples []wire.LoadSample, nodeCount int) {
 			index = len(state.estimates)
 			state.estimates = append(state.estimates, wire.LoadSample{Hash: sample.Hash, SizeBytes: sample.SizeBytes})
 		}
-		estimate := &state.estimates[index].BytesPerSecond
-		*estimate += sample.BytesPerSecond * roundWeight
+		estimate := &state.estimates[index]
+		estimate.BytesPerSecond += sample.BytesPerSecond * roundWeight
+		estimate.StartsPerSecond += sample.StartsPerSecond * roundWeight
 		if float64(sample.BytesPerSecond) >= roundTotal/float64(2*nodeCount) { // A smaller sample is mostly noise.
-			*estimate = max(*estimate, sample.BytesPerSecond/2)
+			estimate.BytesPerSecond = max(estimate.BytesPerSecond, sample.BytesPerSecond/2)
+			estimate.StartsPerSecond = max(estimate.StartsPerSecond, sample.StartsPerSecond/2)
 		}
 	}
 	state.estimates = slices.DeleteFunc(state.estimates, func(estimate wire.LoadSample) bool {
@@ -73,7 +76,7 @@ func getMaxNodeShare(nodeCount int) float64 { return 1 / (1 + math.Log(float64(n
 // that have cacheBytes each.
 func (state *popularity) listPopularVideos(nodeCount int, cacheBytes int64) (videos []wire.PopularVideo) {
 	nodeLoadLimit := max(getMaxNodeShare(nodeCount)*state.totalBytesPerSecond/float64(nodeCount), minNodeBytesPerSecond)
-	sharingThreshold := max(minSharedNodeViewsPerSecond*float64(nodeCount)/routing.HomeNodeCount, minSharedViewsPerSecond)
+	sharingThreshold := max(minSharedNodeStartsPerSecond*float64(nodeCount)/routing.HomeNodeCount, minSharedStartsPerSecond)
 	freeSharedBytes := int64(maxSharedCacheShare * routing.HomeNodeCount * float64(cacheBytes))
 	for _, estimate := range state.estimates {
 		load := float64(estimate.BytesPerSecond)
@@ -81,7 +84,7 @@ func (state *popularity) listPopularVideos(nodeCount int, cacheBytes int64) (vid
 		video := wire.PopularVideo{
 			Hash:      estimate.Hash,
 			NodeCount: int(max(min(load/nodeLoadLimit+1, viewsPerSecond/minNodeViewsPerSecond, float64(nodeCount)), 1)),
-			IsShared:  viewsPerSecond >= sharingThreshold && estimate.SizeBytes <= freeSharedBytes,
+			IsShared:  float64(estimate.StartsPerSecond)-1 >= sharingThreshold && estimate.SizeBytes <= freeSharedBytes,
 		}
 		if video.IsShared {
 			freeSharedBytes -= estimate.SizeBytes

@@ -78,9 +78,9 @@ func NewService(options Options) *Service {
 	return service
 }
 
-// RecordRead counts a response with sizeBytes of a video toward its popularity.
-func (service *Service) RecordRead(id videoid.ID, sizeBytes int64) {
-	service.load.addRead(id, sizeBytes)
+// RecordRead counts a response with a video's bytes from start up to end toward its popularity.
+func (service *Service) RecordRead(id videoid.ID, start, end int64) {
+	service.load.addRead(id, start, end)
 }
 
 // GetRanker returns the Ranker of the current map.

@@ -192,9 +192,9 @@ func TestViralVideoIsSpreadWhileItLasts(t *testing.T) {
 				}
 			}
 		}
-		cluster.nodes[1].RecordRead(single, single.GetSizeBytes())
+		cluster.nodes[1].RecordRead(single, 0, single.GetSizeBytes())
 		for range 200 {
-			cluster.nodes[0].RecordRead(viral, viral.GetSizeBytes())
+			cluster.nodes[0].RecordRead(viral, 0, viral.GetSizeBytes())
 			time.Sleep(remoteTime / 200)
 			expectSpread(0, single, routing.Spread{})
 		}

@@ -50,6 +50,8 @@ type LoadSample struct {
 	Hash           uint64
 	SizeBytes      int64
 	BytesPerSecond float32
+	// StartsPerSecond counts the responses that begin at the video's first byte, prefetches included.
+	StartsPerSecond float32
 }
 
 // NodeReport is the outcome of one poll of one node.

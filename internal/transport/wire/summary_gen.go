@@ -75,13 +75,14 @@ func (z AvoidedNode) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z LoadSample) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LoadSample) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Hash)
 	o = msgp.AppendInt64(o, z.SizeBytes)
 	o = msgp.AppendFloat32(o, z.BytesPerSecond)
+	o = msgp.AppendFloat32(o, z.StartsPerSecond)
 	return
 }
 
@@ -118,6 +119,14 @@ func (z *LoadSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartsPerSecond, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartsPerSecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -131,8 +140,8 @@ func (z *LoadSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LoadSample) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Float32Size
+func (z *LoadSample) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Float32Size + msgp.Float32Size
 	return
 }
 
@@ -323,11 +332,11 @@ func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0002 := range z.Samples {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Samples[za0002].Hash)
-		o = msgp.AppendInt64(o, z.Samples[za0002].SizeBytes)
-		o = msgp.AppendFloat32(o, z.Samples[za0002].BytesPerSecond)
+		o, err = z.Samples[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Samples", za0002)
+			return
+		}
 	}
 	return
 }
@@ -382,44 +391,10 @@ func (z *PollResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Samples = make([]LoadSample, zb0003)
 		}
 		for za0002 := range z.Samples {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Samples[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Samples", za0002)
 				return
-			}
-			for zb0004 > 0 {
-				z.Samples[za0002].Hash, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Samples", za0002, "Hash")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Samples[za0002].SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Samples", za0002, "SizeBytes")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Samples[za0002].BytesPerSecond, bts, err = msgp.ReadFloat32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Samples", za0002, "BytesPerSecond")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -443,7 +418,10 @@ func (z *PollResponse) Msgsize() (s int) {
 	for za0001 := range z.Reports {
 		s += z.Reports[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Samples) * (31 + msgp.Uint64Size + msgp.Int64Size + msgp.Float32Size))
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Samples {
+		s += z.Samples[za0002].Msgsize()
+	}
 	return
 }
 
