@@ -10,4 +10,4 @@
 
 **What failed.** Leaving out every silent cell would let one small cell with an old map vouch for a large cluster.
 
-**Test.** `TestUnstartedCellIsRemovedAfterRestartsOfTheControllers`.
+**Test.** `TestSilentCellIsRemovedAfterRestartsOfTheControllers`. Nodes that have yet to join [no longer count](../../independent-check-of-fence-and-repair.md) either.

@@ -175,6 +175,11 @@ func IsDrained(current *clustermap.Map, node clustermap.NodeIndex) bool {
 	return (current.Nodes[node].State == clustermap.StateDraining || current.Nodes[node].ResumesDraining) && len(current.GetNodeGroups(node)) == 0
 }
 
+// isUnused reports whether node is drained, or has yet to join and holds no slot. It may then be off.
+func isUnused(current *clustermap.Map, node clustermap.NodeIndex) bool {
+	return current.Nodes[node].IsJoining && len(current.GetNodeGroups(node)) == 0 || IsDrained(current, node)
+}
+
 // findMassFailures returns the regions whose silent machines are too many for independent failures.
 // Machines that are already down count towards half of a region, so a region is not reassigned one
 // machine at a time either. Silent nodes that are drained or have yet to join count for nothing. Two such regions suggest that the leader is cut off, and stop all three.
@@ -186,8 +191,7 @@ func findMassFailures(current *clustermap.Map, responsive NodeSet) [clustermap.R
 	machines := make([]machineState, len(current.Machines))
 	for index, node := range current.Nodes {
 		isResponsive := responsive.Has(clustermap.NodeIndex(index))
-		isUnused := node.IsJoining && len(current.GetNodeGroups(clustermap.NodeIndex(index))) == 0 || IsDrained(current, clustermap.NodeIndex(index))
-		if node.State == clustermap.StateRemoved || !isResponsive && isUnused {
+		if node.State == clustermap.StateRemoved || !isResponsive && isUnused(current, clustermap.NodeIndex(index)) {
 			continue
 		}
 		machine := &machines[node.Machine]
@@ -225,13 +229,13 @@ func findMassFailures(current *clustermap.Map, responsive NodeSet) [clustermap.R
 }
 
 // IsSampleSufficient reports whether the nodes in observedNodes would reveal a newer map than current:
-// they span two regions and are at least a third of the serving nodes. A drained node, which may be off, counts only if it is observed.
+// they span two regions and are at least a third of the serving nodes. A drained or joining node, which may be off, counts only if it is observed.
 func IsSampleSufficient(current *clustermap.Map, observedNodes NodeSet) bool {
 	reportingCount, servingCount := 0, 0
 	regions := map[int]bool{}
 	for index, node := range current.Nodes {
 		isObserved := observedNodes.Has(clustermap.NodeIndex(index))
-		if node.State.IsServing() && (isObserved || !IsDrained(current, clustermap.NodeIndex(index))) {
+		if node.State.IsServing() && (isObserved || !isUnused(current, clustermap.NodeIndex(index))) {
 			servingCount++
 		}
 		if isObserved {
