@@ -78,6 +78,15 @@ func deployWithCachedVideo(t *testing.T, options testcluster.Options) (*testclus
 	return cluster, video
 }
 
+// restartFormerProcess does not wait until the process is healthy. It returns the function that kills it.
+func restartFormerProcess(t *testing.T, cluster *testcluster.Cluster, former *testcluster.Process) (kill func()) {
+	t.Log("a restart changes nothing")
+	former.Kill()
+	restarted := cluster.NewCommand(former.GetArguments()...)
+	testcluster.StartCommand(t, restarted, filepath.Join(cluster.Directory, former.Name+".log"))
+	return func() { _, _ = restarted.Process.Kill(), restarted.Wait() }
+}
+
 func TestNodeThatWasPausedDuringItsMoveStopsServing(t *testing.T) {
 	t.Parallel()
 	cluster, video := deployWithCachedVideo(t, testcluster.Options{})
@@ -86,11 +95,7 @@ func TestNodeThatWasPausedDuringItsMoveStopsServing(t *testing.T) {
 	former.SendSignal(syscall.SIGCONT)
 	waitUntilFenced(t, cluster, former, video, "another process runs at its new address")
 
-	t.Log("a restart changes nothing")
-	former.Kill()
-	restarted := cluster.NewCommand(former.GetArguments()...)
-	testcluster.StartCommand(t, restarted, filepath.Join(cluster.Directory, former.Name+".log"))
-	defer func() { _, _ = restarted.Process.Kill(), restarted.Wait() }()
+	defer restartFormerProcess(t, cluster, former)()
 	waitUntilFenced(t, cluster, former, video, "another process runs at its new address")
 	testcluster.WaitUntil(t, "the new process serves", func() error { return cluster.CheckVideo(moved.URL, video) })
 }
@@ -109,6 +114,8 @@ func TestFormerProcessIsRefusedWhileItsReplacementIsStopped(t *testing.T) {
 		}
 		return nil
 	})
+	defer restartFormerProcess(t, cluster, former)()
+	waitUntilFenced(t, cluster, former, video, "its peers do not find it there")
 	cluster.Start(moved)
 	testcluster.WaitUntil(t, "the new process serves", func() error { return cluster.CheckVideo(moved.URL, video) })
 }

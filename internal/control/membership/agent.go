@@ -8,6 +8,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,8 +127,19 @@ func Open(options Options) (*Agent, error) {
 	}
 	agent.store, agent.index, agent.region = store, index, current.Nodes[index].Region
 	agent.fence.trigger = wait.NewTrigger()
+	agent.fence.confirmedAddress = cmp.Or(readConfiguredAddress(options), current.Nodes[index].Address)
 	agent.registerMetrics(promauto.With(options.Registerer))
 	return agent, nil
+}
+
+// readConfiguredAddress returns the node's address in the bootstrap map, or "". A move updates that map only for the new process.
+func readConfiguredAddress(options Options) string {
+	if bootstrap, err := mapstore.ReadMapFile(options.BootstrapMapPath); err == nil {
+		if index, isListed := bootstrap.FindNode(options.NodeName); isListed {
+			return bootstrap.Nodes[index].Address
+		}
+	}
+	return ""
 }
 
 func (a *Agent) registerMetrics(factory promauto.Factory) {

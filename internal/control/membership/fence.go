@@ -46,7 +46,7 @@ type fenceState struct {
 
 	checkedAddress string
 	locatedAddress string // at which this process has last answered, or empty
-	// confirmedAddress is the node's address at the start, or the last one at which this process or a controller has found it.
+	// confirmedAddress is the node's address in the bootstrap map, or the last one at which this process or a controller has found it.
 	confirmedAddress string
 	isSuperseded     bool // another process has answered at the node's address since then
 	// firstTimeoutAt and lastTimeoutAt delimit the latest series of checks that have timed out after a refusal.
@@ -134,7 +134,7 @@ func (a *Agent) UpdateFence(ctx context.Context, transport FenceTransport) (isOw
 	}
 	// The transport stays open from here on, because the peers' answers decide.
 	transport.SetFenced(false)
-	if isOwn || fence.confirmedAddress == "" {
+	if isOwn {
 		fence.confirmedAddress = fence.checkedAddress
 	}
 	// The controllers' failed dials say nothing against a process with an identity that has not moved: their own DNS may be down.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -53,6 +54,36 @@ func TestHeartbeatBeforeAMoveConfirmsNoNewAddress(t *testing.T) {
 		agent.UpdateFence(t.Context(), transport)
 		if err := agent.CheckFence(); errors.Is(err, ErrFenced) != hasMoved {
 			t.Errorf("hasMoved=%t err=%v", hasMoved, err)
+		}
+	}
+}
+
+// No process runs at the new address, so the controllers' refusals name no successor. The stored map already has that address.
+func TestRestartConfirmsOnlyTheAddressOfTheBootstrapMap(t *testing.T) {
+	transport := unlocatedTransport{func(rpc.Request) rpc.Response { return rpc.Response{Err: rpc.ErrRefused} }}
+	former := membershiptest.CreateMap(t, 5).Clone()
+	former.Nodes[0].DiskID, former.Nodes[0].DiskEpoch = 1, former.Epoch
+	moved := former.Clone()
+	moved.Epoch++
+	moved.Nodes[0].Address = "moved.invalid:1"
+	for _, isBootstrapMapUpdated := range []bool{false, true} {
+		directories := []string{t.TempDir()}
+		options := Options{
+			NodeName: former.Nodes[0].Name, BootstrapMapPath: membershiptest.WriteMap(t, former), ListDirectories: func() []string { return directories },
+		}
+		agent, err := Open(options)
+		testsupport.RequireSuccess(t, err)
+		testsupport.RequireSuccess(t, agent.store.Install(moved))
+		if isBootstrapMapUpdated {
+			options.BootstrapMapPath = membershiptest.WriteMap(t, moved)
+		}
+		agent, err = Open(options)
+		testsupport.RequireSuccess(t, err)
+		agent.UpdateFence(t.Context(), transport)
+		agent.HandleRefusal(moved.Controllers[0].Name)
+		agent.UpdateFence(t.Context(), transport)
+		if err := agent.CheckFence(); agent.GetMap().Epoch != moved.Epoch || errors.Is(err, ErrFenced) == isBootstrapMapUpdated {
+			t.Errorf("isBootstrapMapUpdated=%t epoch=%d err=%v", isBootstrapMapUpdated, agent.GetMap().Epoch, err)
 		}
 	}
 }
