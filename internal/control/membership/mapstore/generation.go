@@ -71,7 +71,7 @@ func (s *Store) FetchRecoveryBase(ctx context.Context, caller rpc.Caller, peer s
 
 // persistReservation needs installMutex. It returns at the first durable copy, so a stalled disk delays it only if all do.
 func (s *Store) persistReservation(generation uint64) error {
-	s.addNewDirectories()
+	s.updateWriters()
 	encoded, err := json.Marshal(storedReservation{reservationVersion, generation})
 	if err != nil {
 		return err

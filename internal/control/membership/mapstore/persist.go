@@ -25,6 +25,7 @@ type directoryWriter struct {
 	workers.Latest
 	epoch       atomic.Uint64 // Of the last successful write.
 	submittedAt time.Time     // Guarded by Store.installMutex.
+	isUnlisted  bool          // By the last call of Options.ListDirectories. Guarded by Store.installMutex.
 
 	// The same, for the allocation of the reserve.
 	allocator    workers.Latest
@@ -37,7 +38,7 @@ type directoryWriter struct {
 // persistMap writes encodedMap to all directories at once, and waits gracePeriod for the others after the first success.
 // They go on afterwards. It fails only if no write succeeds, and isOptional is not set.
 func (s *Store) persistMap(epoch clustermap.Epoch, encodedMap []byte, isOptional bool) error {
-	s.addNewDirectories()
+	s.updateWriters()
 	if len(s.writers) == 0 {
 		s.raiseDurableEpoch(epoch)
 	}
@@ -77,7 +78,7 @@ func (s *Store) RepeatFailedWrites() {
 		return
 	}
 	defer s.installMutex.Unlock()
-	s.addNewDirectories()
+	s.updateWriters()
 	installed := s.getHistory()
 	s.maintainReserve(len(installed.encodedMap))
 	for directory, writer := range s.writers {
@@ -121,12 +122,21 @@ func (s *Store) writeMap(directory string, encodedMap []byte, isOptional bool) e
 	return err
 }
 
-// addNewDirectories skips those of Options.Directories, some of which may belong to another cluster.
-func (s *Store) addNewDirectories() {
+// updateWriters adds the new directories, except those of Options.Directories, some of which may belong to another cluster.
+// A directory that is listed again may be on a new disk, so its writer resets its epoch and its reserve.
+func (s *Store) updateWriters() {
 	if s.options.ListDirectories == nil {
 		return
 	}
-	for _, directory := range s.options.ListDirectories() {
+	listed := s.options.ListDirectories()
+	for directory, writer := range s.writers {
+		wasUnlisted := writer.isUnlisted
+		if writer.isUnlisted = !slices.Contains(listed, directory); wasUnlisted && !writer.isUnlisted {
+			writer.epoch.Store(0)
+			writer.reserveBytes.Store(0)
+		}
+	}
+	for _, directory := range listed {
 		if s.writers[directory] == nil && !slices.Contains(s.options.Directories, directory) {
 			s.writers[directory] = &directoryWriter{}
 		}

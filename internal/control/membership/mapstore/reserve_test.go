@@ -107,3 +107,29 @@ func FuzzReserveFile(f *testing.F) {
 		disk.openStore(1)
 	})
 }
+
+// The map does not change after the replacement, so only the repetition can write it.
+func TestDiskThatIsReplacedInRunningNodeGetsMapAndReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newNodeDisk(t)
+		var listed []string
+		disk.options.ListDirectories = func() []string { return listed }
+		store := disk.openStore(1)
+		runHeartbeat := func(directories ...string) {
+			listed = directories
+			time.Sleep(time.Minute)
+			store.RepeatFailedWrites()
+			synctest.Wait()
+		}
+		runHeartbeat(disk.directory)
+		epoch := advanceStore(t, store, 1)
+		runHeartbeat()
+		if err := os.RemoveAll(disk.directory); err != nil {
+			t.Fatal(err)
+		}
+		runHeartbeat(disk.directory)
+		disk.openStore(epoch)
+		disk.SetFault(0, diskfault.Fault{Kind: diskfault.KindFull})
+		disk.openStore(advanceStore(t, store, 1))
+	})
+}
