@@ -19,12 +19,9 @@ import (
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
-// videosPerPart bounds the memory of the preparation, because a video has six replicas until its part is demoted.
-const videosPerPart = 60
-
 // cluster is a local cluster with a cold library on modelled disks.
 type cluster struct {
-	options
+	*options
 	directory, server string
 	disks             diskArray
 	library           *loadgen.Library
@@ -41,7 +38,7 @@ func runCommand(ctx context.Context, name string, arguments ...string) error {
 
 func runConcurrently[Item any](items []Item, action func(Item) error) error {
 	var actions errgroup.Group
-	actions.SetLimit(16)
+	actions.SetLimit(32)
 	for _, item := range items {
 		actions.Go(func() error { return action(item) })
 	}
@@ -96,15 +93,7 @@ func (c *cluster) create(ctx context.Context) (err error) {
 		return err
 	}
 	log.Printf("preparing the library: videoCount=%d", c.videoCount)
-	var paths []string
-	for index, partCount := 0, c.videoCount/videosPerPart+1; index < partCount; index++ {
-		paths = append(paths, filepath.Join(c.directory, strconv.Itoa(index)+".library"))
-		if err := c.runCLI(ctx, "bench", "prepare", "--size", "real", "--hot-videos", "0", "--reserve-videos", "0", "--concurrency", "30",
-			"--cold-videos", strconv.Itoa(c.videoCount), "--shard", fmt.Sprintf("%d/%d", index, partCount), "--library", paths[index]); err != nil {
-			return err
-		}
-	}
-	if c.library, err = loadgen.LoadLibrary(paths...); err != nil {
+	if err := c.writeLibrary(ctx); err != nil {
 		return err
 	}
 	wait.Sleep(ctx, 5*time.Second) // The released replicas are erased meanwhile.

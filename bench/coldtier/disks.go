@@ -68,8 +68,8 @@ func (disks *diskArray) mountImage(ctx context.Context, volume string) error {
 		return fmt.Errorf("attach a loop device: volume=%s: %w", volume, err)
 	}
 	device := strings.TrimSpace(string(output))
-	// The detachment takes effect at the unmount.
-	return errors.Join(unix.Mount(device, volume, "ext4", unix.MS_NOATIME, ""), runCommand(ctx, "losetup", "--detach", device),
+	// The detachment takes effect at the unmount. Discards return the memory of erased records.
+	return errors.Join(unix.Mount(device, volume, "ext4", unix.MS_NOATIME, "discard"), runCommand(ctx, "losetup", "--detach", device),
 		os.RemoveAll(filepath.Join(volume, "lost+found")))
 }
 

@@ -126,8 +126,7 @@ func measureFeed(ctx context.Context, c *cluster) (rows table, err error) {
 	if err := c.runCLI(ctx, "cluster", "set", "cache.memory_bytes=0", "--yes"); err != nil {
 		return nil, err
 	}
-	const probeCycle = 8 * time.Second // Each disk is probed every 4 s, whatever the load.
-	idle, err := c.measureInterval(ctx, func() error { wait.Sleep(ctx, probeCycle); return ctx.Err() })
+	idle, err := c.measureIdleCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
 )
 
@@ -29,7 +30,7 @@ type scenario func(ctx context.Context, c *cluster) (table, error)
 
 var scenarios = map[string]scenario{
 	"views": measureViews, "scrub": measureScrub, "disk": measureFailedDisk, "replacement": measureReplacement,
-	"machine": measureLostMachine, "region": measureLostRegion,
+	"machine": measureLostMachine, "region": measureLostRegion, "ordering": measureOrdering, "writes": measureWrites,
 	"feed": measureFeed, "starts": measureStarts, "slow-viewers": measureSlowViewers,
 }
 
@@ -37,6 +38,8 @@ type options struct {
 	servers                               []string
 	modelPath, logDirectory               string
 	nodesPerRegion, diskCount, videoCount int
+	bucketCount                           int
+	writesPerSecond                       float64
 	settings                              []string
 	slowdown, viewsPerSecond              float64
 	linkBandwidth                         netsim.Bandwidth
@@ -59,17 +62,24 @@ func printTable(title string, rows table) error {
 	return writer.Flush()
 }
 
-func runScenarios(ctx context.Context, parsed options, names []string) (err error) {
+func runScenarios(ctx context.Context, parsed *options, names []string) (err error) {
 	c := &cluster{options: parsed}
 	defer func() { err = errors.Join(err, c.remove(context.WithoutCancel(ctx))) }()
 	if err := c.create(ctx); err != nil {
 		return err
 	}
 	for _, name := range names {
+		if flagName, value, isAssignment := strings.Cut(name, "="); isAssignment {
+			if err := flag.Set(flagName, value); err != nil {
+				return fmt.Errorf("argument=%q: %w", name, err)
+			}
+			continue
+		}
 		for _, server := range parsed.servers {
 			if err := c.switchServer(ctx, server); err != nil {
 				return err
 			}
+			log.Printf("scenario=%s", name)
 			var scenarioName string
 			scenarioName, c.hasViews = strings.CutSuffix(name, "+views")
 			rows, err := scenarios[scenarioName](ctx, c)
@@ -93,13 +103,18 @@ func enterNamespaces(ctx context.Context) error {
 }
 
 func main() {
-	var parsed options
-	servers := flag.String("server", "bin/coralreel", "comma-separated `binaries`; the first writes the library, and each runs every scenario")
+	parsed := options{servers: []string{"bin/coralreel"}}
+	flag.Func("server", "comma-separated `binaries`; the first writes the library, and each runs every scenario (default bin/coralreel)", func(list string) error {
+		parsed.servers = strings.Split(list, ",")
+		return nil
+	})
 	flag.StringVar(&parsed.modelPath, "model", "bin/harddisk", "`path` of the built ./bench/harddisk")
 	flag.StringVar(&parsed.logDirectory, "logs", "", "new `directory` that keeps the nodes' logs")
 	flag.IntVar(&parsed.nodesPerRegion, "nodes", 10, "nodes per region")
 	flag.IntVar(&parsed.diskCount, "disks", 1, "capacity disks per node")
 	flag.IntVar(&parsed.videoCount, "videos", 500, "cold videos of 8.3 MB on average")
+	flag.IntVar(&parsed.bucketCount, "buckets", videoid.BucketCount, "inventory buckets per group that get videos; few emulate the full ones of a large library")
+	flag.Float64Var(&parsed.writesPerSecond, "writes", 2, "new videos, and then deletes, per second in the scenario writes")
 	flag.Func("set", "`KEY=VALUE` of a setting (repeatable)", func(setting string) error {
 		parsed.settings = append(parsed.settings, setting)
 		return nil
@@ -110,17 +125,18 @@ func main() {
 	flag.DurationVar(&parsed.duration, "duration", 15*time.Second, "length of the scenarios that have no end")
 	flag.DurationVar(&parsed.timeout, "timeout", 2*time.Minute, "timeout of a repair")
 	flag.Parse()
-	parsed.servers = strings.Split(*servers, ",")
-	isUnknown := func(name string) bool { return scenarios[strings.TrimSuffix(name, "+views")] == nil }
-	if flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), isUnknown) {
-		log.Fatalf("usage: coldtier [flags] SCENARIO[+views]...; scenarios=%v", slices.Sorted(maps.Keys(scenarios)))
+	isUnknown := func(name string) bool {
+		return scenarios[strings.TrimSuffix(name, "+views")] == nil && !strings.Contains(name, "=")
+	}
+	if flag.NArg() == 0 || parsed.bucketCount < 1 || parsed.writesPerSecond <= 0 || slices.ContainsFunc(flag.Args(), isUnknown) {
+		log.Fatalf("usage: coldtier [flags] (SCENARIO[+views] | FLAG=VALUE)...; buckets and writes must be positive; scenarios=%v", slices.Sorted(maps.Keys(scenarios)))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := enterNamespaces(ctx); err != nil {
 		log.Fatal(err)
 	}
-	if err := runScenarios(ctx, parsed, flag.Args()); err != nil {
+	if err := runScenarios(ctx, &parsed, flag.Args()); err != nil {
 		log.Fatal(err)
 	}
 }

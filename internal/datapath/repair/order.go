@@ -27,11 +27,27 @@ func orderTasks(tasks []task, getCodec func(group uint32) *erasure.Codec) {
 		if item.kind == blobstore.KindReplica {
 			continue
 		}
-		recordBytes := getRecordBytes(getCodec, item)
-		if runBytes += recordBytes; index == 0 || compareTasks(tasks[first], *item) != 0 || index-first == maxBatchTaskCount || runBytes > partialsum.MaxCallBytes {
-			first, runBytes, item.run = index, recordBytes, rand.Uint32()
+		if index == 0 || compareTasks(tasks[first], *item) != 0 || index-first == maxBatchTaskCount ||
+			runBytes+countInseparableBytes(tasks, index, getCodec) > partialsum.MaxCallBytes {
+			first, runBytes, item.run = index, 0, rand.Uint32()
 		}
+		runBytes += getRecordBytes(getCodec, item)
 		item.run = tasks[first].run
 	}
 	slices.SortStableFunc(tasks, func(left, right task) int { return cmp.Or(compareTasks(left, right), cmp.Compare(left.run, right.run)) })
+}
+
+// countInseparableBytes returns the bytes that a run needs to take tasks[index]. If that is the first of its bucket, they
+// are those of the bucket, because each further part of it costs every source a seek.
+func countInseparableBytes(tasks []task, index int, getCodec func(group uint32) *erasure.Codec) (sizeBytes int64) {
+	isInBucket := func(other *task) bool {
+		return getBucketKey(other.id, other.kind) == getBucketKey(tasks[index].id, tasks[index].kind) && compareTasks(*other, tasks[index]) == 0
+	}
+	if isInBucket(&tasks[index-1]) {
+		return getRecordBytes(getCodec, &tasks[index])
+	}
+	for next := index; next < len(tasks) && isInBucket(&tasks[next]) && sizeBytes <= partialsum.MaxCallBytes; next++ {
+		sizeBytes += getRecordBytes(getCodec, &tasks[next])
+	}
+	return sizeBytes
 }

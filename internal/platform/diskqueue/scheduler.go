@@ -93,6 +93,13 @@ func (scheduler *Scheduler) IsServingViews() bool {
 	return scheduler.queue.isClassActive(time.Since(scheduler.origin), ClassStart)
 }
 
+// ExpectsViews reports whether a view has started on the disk within repairActivityPeriod.
+func (scheduler *Scheduler) ExpectsViews() bool {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	return scheduler.queue.expectsStart(time.Since(scheduler.origin), ClassRepair)
+}
+
 // GetBusyTimes returns the disk time that each class has used.
 func (scheduler *Scheduler) GetBusyTimes() [ClassCount]time.Duration {
 	scheduler.mutex.Lock()

@@ -18,6 +18,9 @@ import (
 // maxErasureDelay gives compaction time to unlink a segment of small dead records before they are erased one by one.
 const maxErasureDelay = time.Minute
 
+// maxUnsyncedSegmentCount bounds the segments whose erasures share one commit of the file system's journal.
+const maxUnsyncedSegmentCount = 32
+
 // getErasureDelay leaves half of EraseWithin for the tombstone to arrive and for the erasure to run. It is random,
 // because the holders of a group get their garbage together.
 func (options *Options) drawErasureDelay() time.Duration {
@@ -70,6 +73,18 @@ func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (
 	if err == nil {
 		volume.index.forgetDeadBlobs(len(blobs))
 	}
+	// The first fdatasync commits the file system's journal for all segments, which saves a hard disk two flushes for each other.
+	// A full disk needs the space of each erasure at once.
+	sharesJournalCommit := volume.diskQueue.HasSeekLatency() && !volume.space.ballast.isReleased.Load()
+	var unsynced []*segmentErasure
+	finishErasures := func() {
+		for _, erasure := range unsynced {
+			if eraseErr := store.finishErasure(volume, erasure); eraseErr != nil && err == nil {
+				err = fmt.Errorf("erase segment=%d: %w", erasure.number, eraseErr)
+			}
+		}
+		unsynced = nil
+	}
 	scanCount := 0
 	for _, number := range volume.index.selectUnerasedSegments(diedBefore) {
 		segment, _ := volume.index.getSegment(number)
@@ -78,33 +93,59 @@ func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (
 				continue
 			}
 		}
-		if eraseErr := store.eraseOrCompactSegment(volume, number, &segment); eraseErr != nil && err == nil {
-			err = fmt.Errorf("erase segment=%d: %w", number, eraseErr)
+		erasure := &segmentErasure{number: number, snapshot: segment}
+		// Erasures that take space would use up the ballast, whereas a compaction returns it.
+		if segment.isCheaperToCompact() || volume.erasureTakesSpace && volume.space.ballast.isReleased.Load() {
+			if erasure.hasTriedCompaction = true; store.tryCompaction(volume, number) {
+				continue
+			}
+		}
+		erasure.err = volume.handleError(volume.eraseSegment(erasure))
+		if unsynced = append(unsynced, erasure); !sharesJournalCommit || erasure.err != nil || len(unsynced) == maxUnsyncedSegmentCount {
+			finishErasures()
 		}
 	}
+	finishErasures()
 	return volume.handleError(err)
 }
 
-// eraseOrCompactSegment tries the other method if one lacks space. reclaimSpace repeats a failed compaction, and reports its error.
-func (store *DiskStore) eraseOrCompactSegment(volume *volume, number uint32, snapshot *segmentState) error {
-	tryCompaction := func() bool {
-		volume.log.sealSegment(number)
-		return volume.handleError(store.compactSegment(volume, number)) == nil || store.isClosed.Load()
+// segmentErasure is the erasure of the bytes that were dead in snapshot.
+type segmentErasure struct {
+	number             uint32
+	snapshot           segmentState
+	hasTriedCompaction bool
+	// isComplete and err are the results of eraseSegment.
+	isComplete bool
+	err        error
+}
+
+// tryCompaction replaces an erasure. reclaimSpace repeats a failed compaction, and reports its error.
+func (store *DiskStore) tryCompaction(volume *volume, number uint32) bool {
+	volume.log.sealSegment(number)
+	return volume.handleError(store.compactSegment(volume, number)) == nil || store.isClosed.Load()
+}
+
+// finishErasure makes the writes of eraseSegment durable, or compacts the segment if they lack space.
+func (store *DiskStore) finishErasure(volume *volume, erasure *segmentErasure) error {
+	err := erasure.err
+	if err == nil {
+		err = volume.handleError(volume.updateSegmentFile(erasure.number, func(file vfs.File) error {
+			info, err := file.Stat()
+			if err = errors.Join(err, file.SyncData()); err == nil && erasure.isComplete {
+				volume.index.recordErasure(erasure.number, &erasure.snapshot, getHoleBytes(info))
+			}
+			return err
+		}))
 	}
-	// Erasures that take space would use up the ballast, whereas a compaction returns it.
-	prefersCompaction := snapshot.isCheaperToCompact() || volume.erasureTakesSpace && volume.space.ballast.isReleased.Load()
-	if prefersCompaction && tryCompaction() {
-		return nil
-	}
-	err := volume.handleError(volume.eraseSegment(number, snapshot))
-	if errors.Is(err, ErrFull) && !prefersCompaction && tryCompaction() {
+	if errors.Is(err, ErrFull) && !erasure.hasTriedCompaction && store.tryCompaction(volume, erasure.number) {
 		return nil
 	}
 	return err
 }
 
-// eraseSegment durably erases the bytes that were dead in snapshot. It keeps the headers, by which a scan skips the holes.
-func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error {
+// eraseSegment zeroes the dead payloads without an fdatasync. It keeps the headers, by which a scan skips the holes.
+func (volume *volume) eraseSegment(erasure *segmentErasure) error {
+	number, snapshot := erasure.number, &erasure.snapshot
 	var ranges []byteRange
 	isComplete := true
 	if snapshot.needsScan() {
@@ -128,15 +169,12 @@ func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error 
 		}
 		for _, dead := range ranges {
 			volume.pauseReclamation()
-			if err := volume.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil {
+			if err := volume.eraseRange(file, number, dead); err != nil {
 				return err
 			}
 		}
-		info, err := file.Stat()
-		if err = errors.Join(err, file.SyncData()); err == nil && isComplete {
-			volume.index.recordErasure(number, snapshot, getHoleBytes(info))
-		}
-		return err
+		erasure.isComplete = isComplete
+		return nil
 	})
 }
 

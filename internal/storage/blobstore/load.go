@@ -14,7 +14,11 @@ import (
 // maxLoadGapBytes is the distance up to which a hard disk reads the bytes between two ranges sooner than it seeks.
 const maxLoadGapBytes = 1 << 20
 
-// CompareLogOrder orders videos by group, bucket and upload time. Neighbors in that order are usually on one volume.
+// maxViewedLoadBytes bounds one request of a load on a disk that serves views. Its transfer takes less than a seek.
+const maxViewedLoadBytes = 1 << 20
+
+// CompareLogOrder orders videos by group, bucket and upload time. Neighbors in that order are usually on one volume, and
+// adjacent once its log is ordered (ordering.go).
 func CompareLogOrder(left, right videoid.ID) int {
 	return cmp.Or(cmp.Compare(left.GetGroup(), right.GetGroup()), cmp.Compare(left.GetBucket(), right.GetBucket()),
 		left.GetCreatedAt().Compare(right.GetCreatedAt()), bytes.Compare(left[:], right[:]))
@@ -69,7 +73,7 @@ func mergeRanges(ranges []segmentRange) (merged []segmentRange) {
 	return merged
 }
 
-// loadRange queues once per readAheadBytes, so that the start of a view waits no longer than behind another view.
+// loadRange queues again after each window, so that the start of a view waits for little more than one seek.
 func (volume *volume) loadRange(loaded segmentRange, class diskqueue.Class) {
 	if volume.checkReadable() != nil {
 		return
@@ -79,8 +83,12 @@ func (volume *volume) loadRange(loaded segmentRange, class diskqueue.Class) {
 		return
 	}
 	defer file.release()
-	for start := loaded.start; start < loaded.end && err == nil; start += readAheadBytes {
-		window := byteRange{start, min(start+readAheadBytes, loaded.end)}
+	windowBytes := int64(readAheadBytes)
+	if volume.diskQueue.ExpectsViews() {
+		windowBytes = maxViewedLoadBytes
+	}
+	for start := loaded.start; start < loaded.end && err == nil; start += windowBytes {
+		window := byteRange{start, min(start+windowBytes, loaded.end)}
 		if !diskmonitor.IsInPageCache(file.File, window.start, int(window.end-window.start)) {
 			err = queuedReader{file: file, class: class, window: window}.loadWindow()
 		}

@@ -114,7 +114,7 @@ func (volume *volume) markSegmentDamaged(number uint32) {
 	volume.scheduleMaintenance()
 }
 
-// runMaintenance loads missing locators, reclaims space and writes a checkpoint if one is due.
+// runMaintenance loads missing locators, reclaims space, orders the log, and writes a checkpoint if one is due.
 func (store *DiskStore) runMaintenance(volume *volume) {
 	timer, now := &volume.maintenance, time.Now()
 	if commitCount := store.volumes.Load().countCommits(); commitCount != timer.lastCommitCount {
@@ -137,6 +137,9 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	}
 	hasViewers := store.options.HasViewers != nil && store.options.HasViewers()
 	err := store.reclaimSpace(volume, isShortOfSpace || isIdle, isShortOfSpace || isIdle && !hasViewers)
+	if err == nil {
+		err = store.orderLogIfDue(volume)
+	}
 	volume.pacingDeadline = time.Time{}
 	if err == nil || errors.Is(err, errNoMergeSpace) { // Otherwise compaction may need the ballast's space.
 		err = errors.Join(err, volume.restoreBallast())

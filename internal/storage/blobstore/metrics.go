@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	syncSeconds                        prometheus.Histogram
 	corruptRecordCount, compactedBytes prometheus.Counter
+	orderedBytes                       prometheus.Counter
 	collectors                         []prometheus.Collector
 }
 
@@ -25,6 +26,7 @@ func newMetrics(getUsage func() Usage, listDisks func() []Disk) *metrics {
 	metrics.collectors = append(metrics.collectors, metrics.syncSeconds)
 	metrics.corruptRecordCount = metrics.addCounter("corrupt_records_total", "Records removed because they were corrupt.")
 	metrics.compactedBytes = metrics.addCounter("compacted_bytes_total", "Live bytes copied by compaction.")
+	metrics.orderedBytes = metrics.addCounter("ordered_bytes_total", "Bytes of fragments copied to order the logs of hard disks.")
 	for class, getClassUsage := range map[string]func() ClassUsage{
 		classFast:     func() ClassUsage { return getUsage().Fast },
 		classCapacity: func() ClassUsage { return getUsage().Capacity },

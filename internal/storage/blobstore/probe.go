@@ -37,13 +37,16 @@ type diskProbe struct {
 
 // RunProbes reads one page from each disk and syncs another every probeInterval, until the store is closed. A dead,
 // stalled or slow disk is then found on an idle node too, and the latencies of two disks are comparable whatever
-// they cache or write.
+// they cache or write. It also starts the passes of ordering.go, so that an idle volume needs no timer.
 func (store *DiskStore) RunProbes() {
 	for ; !store.isClosed.Load(); wait.SleepUntilTick(context.Background(), probeInterval) {
 		for _, volume := range store.volumes.Load().listHealthy() {
 			// They hold no lock of the store and no shared file, so no request waits for them on a stalled disk.
 			go volume.runProbe(volume.readProbe, volume.probeRead)
 			go volume.runProbe(volume.writeProbe, volume.probeWrite)
+			if volume.isOrderingDue() {
+				volume.maintenance.requestRun(0)
+			}
 		}
 	}
 }

@@ -6,6 +6,38 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
+// OrderLogs runs the passes of ordering.go on the capacity volumes until they have no work. Maintenance must be stopped.
+func (store *DiskStore) OrderLogs() error {
+	set := store.volumes.Load()
+	for _, volume := range set.volumes[set.fastCount:] {
+		for idleCount := 0; idleCount < 2; { // The first pass only counts the fragments.
+			if hasWork, err := store.runOrderingStep(volume); err != nil {
+				return err
+			} else if !hasWork {
+				idleCount++
+			}
+		}
+	}
+	return nil
+}
+
+// CountRuns returns the seeks with which a repair would read the fragments of keys, in that order.
+func (store *DiskStore) CountRuns(keys []Key) (runCount int) {
+	var fragments []storedFragment
+	for _, key := range keys {
+		_, record, err := store.findRecord(&key)
+		if err != nil {
+			panic(err)
+		}
+		fragments = append(fragments, listStoredFragments([]videoEntry{{key.ID, locations{record}}})...)
+	}
+	for ; len(fragments) > 0; runCount++ {
+		length, _ := measureRun(fragments)
+		fragments = fragments[length:]
+	}
+	return runCount
+}
+
 // AssumeHardDisks makes every volume measure the latency of a hard disk. Quick reads undo that gradually.
 func (store *DiskStore) AssumeHardDisks() {
 	for _, volume := range store.volumes.Load().volumes {

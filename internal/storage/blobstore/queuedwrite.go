@@ -103,15 +103,42 @@ func (commit *queuedCommit) yieldDisk(file vfs.File, endOffset int64) error {
 	volume := commit.volume
 	offset := commit.dirtyOffset
 	commit.dirtyOffset = endOffset
-	writeBack := func() error {
-		return unix.SyncFileRange(int(file.Fd()), offset, endOffset-offset, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	}
-	if err := volume.runInterruptibly(func() error {
-		return volume.monitor.RunWrite(func() error { return fsutil.RetryOnEINTR(writeBack) })
-	}); err != nil {
-		return fmt.Errorf("sync_file_range: offset=%d endOffset=%d: %w", offset, endOffset, err)
+	if err := volume.runInterruptibly(func() error { return volume.writeBackRange(file, byteRange{offset, endOffset}) }); err != nil {
+		return err
 	}
 	volume.diskQueue.EndRequest(&commit.request)
 	volume.diskQueue.BeginRequest(&commit.request)
 	return nil
+}
+
+// writeBackRange sends the dirty pages of a range to the disk, without a flush.
+func (volume *volume) writeBackRange(file vfs.File, dirty byteRange) error {
+	writeBack := func() error {
+		return unix.SyncFileRange(int(file.Fd()), dirty.start, dirty.end-dirty.start, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+	if err := volume.monitor.RunWrite(func() error { return fsutil.RetryOnEINTR(writeBack) }); err != nil {
+		return fmt.Errorf("sync_file_range: offset=%d endOffset=%d: %w", dirty.start, dirty.end, err)
+	}
+	return nil
+}
+
+// eraseRange is zeroRange in the segment with that number. A hole needs the page at each of its ends to be read and written.
+// In a paced round, a hard disk reads both with one seek. While it serves views, it also writes them in a request of its
+// queue, so that no fdatasync fills the device with such pages.
+func (volume *volume) eraseRange(file vfs.File, number uint32, dead byteRange) error {
+	isPaced := dead.end-dead.start >= minPunchBytes && time.Now().Before(volume.pacingDeadline) && file.Fd() != vfs.InvalidFd &&
+		volume.diskQueue.HasSeekLatency()
+	if isPaced && dead.end-dead.start <= maxLoadGapBytes {
+		volume.loadRange(segmentRange{number, dead}, diskqueue.ClassBackground)
+	}
+	isQueued := isPaced && volume.diskQueue.ExpectsViews()
+	if isQueued {
+		request := diskqueue.Request{Class: diskqueue.ClassBackground, Position: getDiskPosition(number, dead.start), IsWrite: true}
+		volume.diskQueue.BeginRequest(&request)
+		defer volume.diskQueue.EndRequest(&request)
+	}
+	if err := volume.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil || !isQueued {
+		return err
+	}
+	return volume.writeBackRange(file, dead)
 }

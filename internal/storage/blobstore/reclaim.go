@@ -192,13 +192,18 @@ func (compaction *segmentCompaction) hasLiveRecords() bool {
 }
 
 func (compaction *segmentCompaction) moveScannedRecords(file *sharedFile) error {
-	err := newScanner(compaction.volume.codec, file, position{Segment: compaction.number}).scanRecords(func(record *header, _ position) error {
+	err := newScanner(compaction.volume.codec, file, position{Segment: compaction.number}).scanRecords(func(record *header, at position) error {
 		compaction.volume.pauseReclamation()
 		if target := record.getDropTarget(); record.action == actionDrop && target.Segment != compaction.number {
 			compaction.dropTargets[target.Segment] = append(compaction.dropTargets[target.Segment], target)
 		}
 		if record.action == actionDrop || record.action == actionVoid || !compaction.hasLiveRecords() {
 			return nil
+		}
+		if record.Kind == KindFragment && record.getRecordBytes() >= minPunchBytes { // A dead source must not take its copy out of its run.
+			if entry, err := compaction.volume.index.appendEntry(nil, &record.ID); err != nil || entry.findLiveBytes(at) == 0 {
+				return err
+			}
 		}
 		return compaction.addToStep(record.ID, record.getRecordBytes())
 	})
@@ -243,9 +248,13 @@ func (compaction *segmentCompaction) addToStep(id videoid.ID, recordBytes int64)
 	return compaction.moveStep()
 }
 
-// moveStep moves whatever the step's videos still have in the segment, and drops what is corrupt.
+// moveStep moves whatever the step's videos still have in the segment, and drops what is corrupt. It keeps their order.
 func (compaction *segmentCompaction) moveStep() error {
-	ids := sortUniqueIDs(compaction.stepIDs)
+	isListed := map[videoid.ID]bool{}
+	ids := slices.DeleteFunc(compaction.stepIDs, func(id videoid.ID) (isDuplicate bool) {
+		isDuplicate, isListed[id] = isListed[id], true
+		return isDuplicate
+	})
 	compaction.stepIDs, compaction.stepBytes = nil, 0
 	var lostKeys []Key
 	err := compaction.store.mutateVideos(ids, func(mutation *mutation) error {

@@ -60,6 +60,7 @@ type volume struct {
 
 	// Owned by reclaimSpace.
 	unauditedSegments []uint32
+	ordering          logOrdering
 	burstStartedAt    time.Time
 	pacingDeadline    time.Time // zero in an unpaced round
 

@@ -66,6 +66,11 @@ func listStoreGuards() []guard {
 			"TestErasureKeepsLiveRecordWithCorruptHeader",
 		},
 		{
+			"the store logs a drop for each fragment that it moves to order the log", storeDirectory + "ordering.go",
+			"mutation.commitAndSupersede()", "_, _ = mutation.commitQueues()",
+			"TestRebuildRevivesNoSourceOfOrderedFragment",
+		},
+		{
 			"the store coalesces only records that the index does not refer to", storeDirectory + "coalesce.go",
 			"entry.findLiveBytes(at)", "0 * entry.findLiveBytes(at)",
 			"TestDeletesFreeSpaceWithoutCheckpoint",

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
+)
+
+const (
+	orderedBytesMetric = "storage_ordered_bytes_total"
+	// orderingQuietTime outlasts the pause between two passes. The first pass only counts fragments.
+	orderingQuietTime = 21 * time.Second
+	// probeCycle is a multiple of the 4 s after which each disk is probed, whatever the load.
+	probeCycle = 8 * time.Second
+	// erasureTime outlasts the erasure of large records.
+	erasureTime = 4 * time.Second
+)
+
+func (c *cluster) measureIdleCluster(ctx context.Context) (interval, error) {
+	return c.measureInterval(ctx, func() error { wait.Sleep(ctx, probeCycle); return ctx.Err() })
+}
+
+// addCostRows divides the disk work of the interval, less that of idle, by unitCount.
+func (measured interval) addCostRows(rows *table, idle interval, unit string, unitCount float64) {
+	getPerUnit := func(getValue func(diskUsage) float64) float64 {
+		return (measured.sumUsage(getValue) - idle.sumUsage(getValue)*measured.seconds/idle.seconds) / unitCount
+	}
+	readCount := getPerUnit(getReadSeeks)
+	writeCount := getPerUnit(func(usage diskUsage) float64 { return usage.Write.SeekCount })
+	flushCount := getPerUnit(func(usage diskUsage) float64 { return usage.Flush.SeekCount })
+	rows.addRow("per "+unit+": read seeks; write seeks; flushes; all; disk ms", "%.1f; %.1f; %.1f; %.1f; %.0f",
+		readCount, writeCount, flushCount, readCount+writeCount+flushCount, 1000*getPerUnit(diskUsage.getBusySeconds))
+	measured.addResourceRows(rows)
+}
+
+// measureOrdering waits until the disks have ordered their logs. A node knows a hard disk only by its reads.
+func measureOrdering(ctx context.Context, c *cluster) (rows table, err error) {
+	idle, err := c.measureIdleCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var orderedBytes float64
+	startedAt, progressAt := time.Now(), time.Now()
+	measured, err := c.measureInterval(ctx, func() error {
+		return waitUntil(ctx, c.timeout+2*orderingQuietTime, "order the logs", func() (bool, error) {
+			wait.Sleep(ctx, time.Second)
+			current, err := c.readMetrics()
+			if sum := current.sumSamples(orderedBytesMetric); sum != orderedBytes {
+				orderedBytes, progressAt = sum, time.Now()
+			}
+			return time.Since(progressAt) >= orderingQuietTime && time.Since(startedAt) >= 2*orderingQuietTime, err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	movedBytes, liveBytes := measured.getIncrease(orderedBytesMetric), measured.after.sumSamples(liveBytesMetric)
+	rows.addRow("MB: stored; moved before; moved; last move (s)", "%.0f; %.0f; %.0f; %.0f",
+		liveBytes/1e6, (orderedBytes-movedBytes)/1e6, movedBytes/1e6, progressAt.Sub(startedAt).Seconds())
+	measured.addCostRows(&rows, idle, "fragment", movedBytes/liveBytes*measured.after.sumSamples(fragmentCountMetric))
+	return rows, nil
+}
+
+// runAtWriteRate starts action for each of videos at -writes a second, and waits for all.
+func (c *cluster) runAtWriteRate(ctx context.Context, videos []loadgen.Video, action func(*loadgen.Video) error) error {
+	var actions errgroup.Group
+	for index := range videos {
+		actions.Go(func() error { return action(&videos[index]) })
+		wait.Sleep(ctx, time.Duration(float64(time.Second)/c.writesPerSecond))
+	}
+	return actions.Wait()
+}
+
+// measureWrites counts the disk work of new videos that the policy demotes, and then that of their deletes.
+func measureWrites(ctx context.Context, c *cluster) (rows table, err error) {
+	shape := loadgen.LibraryShape{HotCount: int(c.writesPerSecond * c.duration.Seconds())}
+	videos := loadgen.NewLibrary(c.library.Seed, c.library.Size, shape, loadgen.Shard{Count: 1}).Videos
+	writer, writerErr := c.newLibraryWriter()
+	idle, err := c.measureIdleCluster(ctx)
+	if err := errors.Join(writerErr, err); err != nil {
+		return nil, err
+	}
+	demoted, err := c.measureInterval(ctx, func() error {
+		if err := c.runAtWriteRate(ctx, videos, func(video *loadgen.Video) error { return writer.importVideo(ctx, video) }); err != nil {
+			return err
+		}
+		return waitUntil(ctx, c.timeout, "demote the new videos", func() (bool, error) {
+			current, err := c.readMetrics()
+			return current.sumSamples(`storage_records{kind="replica"}`) == 0, err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	demoted.addCostRows(&rows, idle, "demotion", float64(len(videos)))
+	deleted, err := c.measureInterval(ctx, func() error {
+		defer wait.Sleep(ctx, erasureTime)
+		return c.runAtWriteRate(ctx, videos, func(video *loadgen.Video) error { return writer.deleteVideo(ctx, video) })
+	})
+	if err != nil {
+		return rows, fmt.Errorf("delete the new videos: %w", err)
+	}
+	deleted.addCostRows(&rows, idle, "delete", float64(len(videos)))
+	return rows, nil
+}
+
+func (writer *libraryWriter) deleteVideo(ctx context.Context, video *loadgen.Video) error {
+	return writer.sendRequest(ctx, http.MethodPut, "/v1/tombstones/"+video.ID.String(), nil)
+}
