@@ -86,7 +86,7 @@ func (c *cluster) create(ctx context.Context) (err error) {
 	if err := c.runDev(ctx, "down"); err != nil {
 		return err
 	}
-	if err := c.disks.mountVolumes(ctx, c.directory, c.modelPath, c.slowdown); err != nil {
+	if err := c.disks.mountVolumes(ctx, c.directory, c.modelPath); err != nil {
 		return err
 	}
 	if err := c.start(ctx); err != nil {

@@ -29,7 +29,6 @@ type diskArray struct {
 	directory string
 	volumes   []string
 	model     *exec.Cmd
-	slowdown  float64
 	loopMutex sync.Mutex // Concurrent searches for a free loop device collide.
 }
 
@@ -74,8 +73,8 @@ func (disks *diskArray) mountImage(ctx context.Context, volume string) error {
 }
 
 // mountVolumes moves the capacity volumes of the stopped cluster in directory to modelled disks. Their delays start with the first takeUsage.
-func (disks *diskArray) mountVolumes(ctx context.Context, directory, modelPath string, slowdown float64) (err error) {
-	disks.directory, disks.slowdown = filepath.Join(directory, "disks"), slowdown
+func (disks *diskArray) mountVolumes(ctx context.Context, directory, modelPath string) (err error) {
+	disks.directory = filepath.Join(directory, "disks")
 	if disks.volumes, err = filepath.Glob(filepath.Join(directory, "cluster/data/*/capacity*")); err != nil {
 		return err
 	}
@@ -86,8 +85,8 @@ func (disks *diskArray) mountVolumes(ctx context.Context, directory, modelPath s
 	if err := runConcurrently(disks.volumes, func(volume string) error { return disks.formatImage(ctx, volume) }); err != nil {
 		return err
 	}
-	model := exec.Command(modelPath, "-access-time", time.Duration(float64(accessTime)*slowdown).String(),
-		"-bytes-per-second", fmt.Sprint(diskBytesPerSecond/slowdown), "-mount", mountPath, "-socket", socketPath)
+	model := exec.Command(modelPath, "-access-time", accessTime.String(),
+		"-bytes-per-second", fmt.Sprint(diskBytesPerSecond), "-mount", mountPath, "-socket", socketPath)
 	for _, volume := range disks.volumes {
 		model.Args = append(model.Args, disks.getImagePath(volume))
 	}
@@ -126,12 +125,12 @@ func (disks *diskArray) replaceDisks(ctx context.Context, nodes []string, whileU
 	})
 }
 
-// takeUsage returns the usage of each image since the previous call.
-func (disks *diskArray) takeUsage() (usages map[string]*diskUsage, err error) {
+// takeUsage returns the usage of each image since the previous call, which must have had the same slowdown.
+func (disks *diskArray) takeUsage(slowdown float64) (usages map[string]*diskUsage, err error) {
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(disks.directory, "control"))
 	}}}
-	response, err := client.Post("http://localhost/usage", "", nil)
+	response, err := client.Post(fmt.Sprint("http://localhost/usage?slowdown=", slowdown), "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +138,7 @@ func (disks *diskArray) takeUsage() (usages map[string]*diskUsage, err error) {
 	err = json.NewDecoder(response.Body).Decode(&usages)
 	for _, usage := range usages {
 		for _, operations := range []*operationUsage{&usage.Read, &usage.Write, &usage.Flush} {
-			operations.BusySeconds /= disks.slowdown
+			operations.BusySeconds /= slowdown
 		}
 	}
 	return usages, err

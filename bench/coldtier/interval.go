@@ -97,7 +97,7 @@ func (c *cluster) measureInterval(ctx context.Context, job func() error) (result
 	defer c.disks.evictSegments()
 	var metricsErr, viewErr error
 	result.before, metricsErr = c.readMetrics()
-	_, diskErr := c.disks.takeUsage()
+	_, diskErr := c.disks.takeUsage(c.slowdown)
 	startCoreSeconds, coreErr := readCoreSeconds()
 	if err := errors.Join(metricsErr, diskErr, coreErr); err != nil {
 		return result, err
@@ -113,7 +113,7 @@ func (c *cluster) measureInterval(ctx context.Context, job func() error) (result
 	stopViews()
 	result.seconds = time.Since(startedAt).Seconds()
 	endCoreSeconds, coreErr := readCoreSeconds()
-	result.disks, diskErr = c.disks.takeUsage()
+	result.disks, diskErr = c.disks.takeUsage(c.slowdown)
 	result.after, metricsErr = c.readMetrics()
 	viewers.Wait()
 	result.modelSeconds, result.coreShare = result.seconds/c.slowdown, (endCoreSeconds-startCoreSeconds)/result.seconds/float64(runtime.NumCPU())

@@ -19,8 +19,6 @@ const (
 	orderingQuietTime = 21 * time.Second
 	// probeCycle is a multiple of the 4 s after which each disk is probed, whatever the load.
 	probeCycle = 8 * time.Second
-	// erasureTime outlasts the erasure of large records.
-	erasureTime = 4 * time.Second
 )
 
 func (c *cluster) measureIdleCluster(ctx context.Context) (interval, error) {
@@ -30,7 +28,8 @@ func (c *cluster) measureIdleCluster(ctx context.Context) (interval, error) {
 // addCostRows divides the disk work of the interval, less that of idle, by unitCount.
 func (measured interval) addCostRows(rows *table, idle interval, unit string, unitCount float64) {
 	getPerUnit := func(getValue func(diskUsage) float64) float64 {
-		return (measured.sumUsage(getValue) - idle.sumUsage(getValue)*measured.seconds/idle.seconds) / unitCount
+		idleUsage := getQuantile(idle.listUsage(getValue), 0.1) * float64(len(idle.disks)) // Some disks write a late checkpoint.
+		return (measured.sumUsage(getValue) - idleUsage*measured.seconds/idle.seconds) / unitCount
 	}
 	readCount := getPerUnit(getReadSeeks)
 	writeCount := getPerUnit(func(usage diskUsage) float64 { return usage.Write.SeekCount })
@@ -68,49 +67,44 @@ func measureOrdering(ctx context.Context, c *cluster) (rows table, err error) {
 	return rows, nil
 }
 
-// runAtWriteRate starts action for each of videos at -writes a second, and waits for all.
-func (c *cluster) runAtWriteRate(ctx context.Context, videos []loadgen.Video, action func(*loadgen.Video) error) error {
+// measureSteadyWrites starts action for each of videos at -writes a second. It measures the last -duration of that.
+func (c *cluster) measureSteadyWrites(ctx context.Context, videos []loadgen.Video, action func(context.Context, *loadgen.Video) error) (interval, error) {
 	var actions errgroup.Group
-	for index := range videos {
-		actions.Go(func() error { return action(&videos[index]) })
-		wait.Sleep(ctx, time.Duration(float64(time.Second)/c.writesPerSecond))
-	}
-	return actions.Wait()
+	actions.Go(func() error {
+		for index := range videos {
+			actions.Go(func() error { return action(ctx, &videos[index]) })
+			wait.Sleep(ctx, time.Duration(float64(time.Second)/c.writesPerSecond))
+		}
+		return nil
+	})
+	wait.Sleep(ctx, time.Duration(float64(len(videos))/c.writesPerSecond*float64(time.Second))-c.duration)
+	measured, err := c.measureInterval(ctx, func() error { wait.Sleep(ctx, c.duration); return ctx.Err() })
+	return measured, errors.Join(err, actions.Wait())
 }
 
 // measureWrites counts the disk work of new videos that the policy demotes, and then that of their deletes.
 func measureWrites(ctx context.Context, c *cluster) (rows table, err error) {
-	shape := loadgen.LibraryShape{HotCount: int(c.writesPerSecond * c.duration.Seconds())}
+	shape := loadgen.LibraryShape{HotCount: int(c.writesPerSecond * 2 * c.duration.Seconds())}
 	videos := loadgen.NewLibrary(c.library.Seed, c.library.Size, shape, loadgen.Shard{Count: 1}).Videos
 	writer, writerErr := c.newLibraryWriter()
 	idle, err := c.measureIdleCluster(ctx)
 	if err := errors.Join(writerErr, err); err != nil {
 		return nil, err
 	}
-	demoted, err := c.measureInterval(ctx, func() error {
-		if err := c.runAtWriteRate(ctx, videos, func(video *loadgen.Video) error { return writer.importVideo(ctx, video) }); err != nil {
-			return err
-		}
-		return waitUntil(ctx, c.timeout, "demote the new videos", func() (bool, error) {
-			current, err := c.readMetrics()
-			return current.sumSamples(`storage_records{kind="replica"}`) == 0, err
-		})
-	})
+	demoted, err := c.measureSteadyWrites(ctx, videos, writer.importVideo)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("import the new videos: %w", err)
 	}
-	demoted.addCostRows(&rows, idle, "demotion", float64(len(videos)))
-	deleted, err := c.measureInterval(ctx, func() error {
-		defer wait.Sleep(ctx, erasureTime)
-		return c.runAtWriteRate(ctx, videos, func(video *loadgen.Video) error { return writer.deleteVideo(ctx, video) })
+	demoted.addCostRows(&rows, idle, "demotion", demoted.getIncrease("demotions_total"))
+	if err := waitUntil(ctx, c.timeout, "demote the new videos", func() (bool, error) {
+		current, err := c.readMetrics()
+		return current.sumSamples(`storage_records{kind="replica"}`) == 0, err
+	}); err != nil {
+		return rows, err
+	}
+	deleted, err := c.measureSteadyWrites(ctx, videos, func(ctx context.Context, video *loadgen.Video) error {
+		return writer.sendRequest(ctx, http.MethodPut, "/v1/tombstones/"+video.ID.String(), nil)
 	})
-	if err != nil {
-		return rows, fmt.Errorf("delete the new videos: %w", err)
-	}
-	deleted.addCostRows(&rows, idle, "delete", float64(len(videos)))
-	return rows, nil
-}
-
-func (writer *libraryWriter) deleteVideo(ctx context.Context, video *loadgen.Video) error {
-	return writer.sendRequest(ctx, http.MethodPut, "/v1/tombstones/"+video.ID.String(), nil)
+	deleted.addCostRows(&rows, idle, "delete", c.writesPerSecond*deleted.seconds)
+	return rows, err
 }

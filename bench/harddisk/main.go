@@ -2,10 +2,11 @@
 // disk would. Command coldtier puts loop devices and ext4 on top, so the file system and the page cache are real.
 //
 // The delays are off until a POST of /usage to the control socket. Each such request returns the usage of each image
-// since the previous one.
+// since the previous one. Its optional parameter slowdown is the factor by which the disks are slower from then on.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,6 +28,7 @@ import (
 type imageDirectory struct {
 	fs.Inode
 	images    []*imageFile
+	model     parameters
 	hasDelays atomic.Bool
 }
 
@@ -44,11 +47,17 @@ func (directory *imageDirectory) OnAdd(ctx context.Context) {
 }
 
 // ServeHTTP answers the control socket.
-func (directory *imageDirectory) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+func (directory *imageDirectory) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	slowdown, err := strconv.ParseFloat(cmp.Or(request.FormValue("slowdown"), "1"), 64)
+	if err != nil || !(slowdown > 0) {
+		http.Error(writer, "slowdown must be a positive number", http.StatusBadRequest)
+		return
+	}
 	directory.hasDelays.Store(true)
 	response := map[string]map[string]usage{}
 	for _, image := range directory.images {
 		used := image.drive.takeUsages()
+		image.drive.setParameters(parameters{time.Duration(float64(directory.model.accessTime) * slowdown), directory.model.bytesPerSecond / slowdown})
 		response[filepath.Base(image.backing.Name())] = map[string]usage{"read": used[kindRead], "write": used[kindWrite], "flush": used[kindFlush]}
 	}
 	if err := json.NewEncoder(writer).Encode(response); err != nil {
@@ -107,7 +116,7 @@ func (image *imageFile) Allocate(_ context.Context, _ fs.FileHandle, offset, siz
 }
 
 func serveImages(paths []string, mountPath, socketPath string, model parameters) error {
-	directory := &imageDirectory{}
+	directory := &imageDirectory{model: model}
 	for _, path := range paths {
 		backing, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {

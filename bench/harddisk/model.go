@@ -38,9 +38,8 @@ func (total *usage) addUsage(added usage) {
 
 // drive is one actuator that serves operations in the order of their arrival. It is safe for concurrent use.
 type drive struct {
+	mutex sync.Mutex
 	parameters
-
-	mutex            sync.Mutex
 	busyUntil        time.Time
 	streamEnds       [cacheSegmentCount]int64 // The most recently used is first.
 	hasUnflushedData bool
@@ -79,6 +78,12 @@ func (drive *drive) continueStream(start, end int64) (isSequential bool) {
 		}
 	}
 	return false
+}
+
+func (drive *drive) setParameters(model parameters) {
+	drive.mutex.Lock()
+	defer drive.mutex.Unlock()
+	drive.parameters = model
 }
 
 // takeUsages returns the usage since its last call.
