@@ -181,7 +181,7 @@ func (store *DiskStore) moveFragments(volume *volume, fragments []storedFragment
 				return err
 			}
 		}
-		// Unlike a compaction, this leaves the old headers in the log. Without drops, a rebuild of the index could revive them.
+		// The sources are erased before the next checkpoint. Without drops, a replay that skips a copy would count its source.
 		copies := mutation.queues[volumeIndex]
 		mutation.commitAndSupersede()
 		for _, copied := range copies {

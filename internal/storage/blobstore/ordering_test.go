@@ -132,20 +132,17 @@ func TestOrderingReportsCorruptFragmentAndMovesTheOthers(t *testing.T) {
 	harness.expectMissing(records[0])
 }
 
-// The old segment stays, with the header of the source. The new one, with the copy and its drop, is compacted.
-func TestRebuildRevivesNoSourceOfOrderedFragment(t *testing.T) {
-	harness := newDiskHarness(t)
+// The checkpoint has the erased source, and the replay skips its corrupt copy.
+func TestRestartCountsNoErasedSourceOfOrderedFragment(t *testing.T) {
+	harness := newMemoryHarness(t)
+	harness.StopMaintenance()
 	records := newBucketFragments(0, 4, smallOrderedBytes)
 	putReversed(harness, records)
-	storetest.PutRecords(t, harness, storetest.NewRecord(100, blobstore.KindFragment, 8<<20))
-	harness.restartWith(func() {})
-	harness.StopMaintenance()
-	harness.expectSuccess(harness.OrderLogs())
-	harness.expectRunCount(records, 1)
-	harness.expectSuccess(errors.Join(harness.Drop(storetest.ListKeys(records)), harness.ReclaimSpace()))
-	harness.restartWith(harness.removeIndexes)
-	if actualCount := harness.GetUsage().FragmentCount; actualCount != 1 {
-		t.Errorf("actualFragmentCount=%d expectedFragmentCount=1", actualCount)
+	harness.expectSuccess(errors.Join(harness.WriteCheckpoints(), harness.OrderLogs()))
+	harness.flipByte(records[0].Key, blobstore.HeaderBytes)
+	harness.crashAndRestart()
+	if actualCount := harness.GetUsage().FragmentCount; actualCount != 3 {
+		t.Errorf("actualFragmentCount=%d expectedFragmentCount=3", actualCount)
 	}
 }
 

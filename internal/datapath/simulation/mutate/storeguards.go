@@ -68,7 +68,7 @@ func listStoreGuards() []guard {
 		{
 			"the store logs a drop for each fragment that it moves to order the log", storeDirectory + "ordering.go",
 			"mutation.commitAndSupersede()", "_, _ = mutation.commitQueues()",
-			"TestRebuildRevivesNoSourceOfOrderedFragment",
+			"TestRestartCountsNoErasedSourceOfOrderedFragment",
 		},
 		{
 			"the store coalesces only records that the index does not refer to", storeDirectory + "coalesce.go",
