@@ -153,6 +153,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [An exhaustive model of the protocols](model.md)
 - [Simulating the data path](simulation.md)
 - [Replaying the simulation exactly](exact-replay.md)
+- [The checks on eight cores](ci-on-eight-cores.md)
 - [Checking the promises on real processes](fault-tests.md)
 - [An independent check of the fixes and the promises](independent-check.md)
 - [Power loss on every machine at once](power-loss.md)
@@ -184,6 +185,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
 - [What the fixes since 0.5.0 cost](cost-of-fixes-since-0.5.0.md)
 - [Release 0.6.0 at full size: where the time goes](full-size-0.6.0.md)
+- [The tail on 42 machines](tail-on-machines.md)
 
 ## Bugs
 
