@@ -78,10 +78,10 @@ func TestSourceWithinTheAcceptedLatencyIsHealthy(t *testing.T) {
 func TestEstimateDecaysWithoutSamples(t *testing.T) {
 	source := newSeparateChoice(2).Sources[0]
 	setMeanLatency(source, 64*millisecond, 0)
-	if prediction := source.PredictLatency(2 * halfLife); prediction < 15*millisecond || prediction > 16*millisecond {
+	if prediction := source.PredictLatency(2 * defaultHalfLife); prediction < 15*millisecond || prediction > 16*millisecond {
 		t.Errorf("prediction=%s, expected 16ms", prediction)
 	}
-	if source.IsHealthy(3*halfLife) || !source.IsHealthy(5*halfLife) {
+	if source.IsHealthy(3*defaultHalfLife) || !source.IsHealthy(5*defaultHalfLife) {
 		t.Error("expected a slow source after three half-lives, and a healthy one after five")
 	}
 }

@@ -28,6 +28,11 @@ const (
 type Model struct {
 	// AcceptedLatency is a mean latency up to which no source is slow. Set it before the first use.
 	AcceptedLatency time.Duration
+	// HalfLife replaces defaultHalfLife, unless it is 0. Set it before the first use.
+	HalfLife time.Duration
+	// SlowSampleWeight is the least weight of a sample above the slow limit. A caller with few samples of each source sets it
+	// before the first use, to find a slow one sooner.
+	SlowSampleWeight float64
 
 	typical                Median
 	sourceCount, openCount atomic.Int64

@@ -1,6 +1,7 @@
 package latency
 
 import (
+	"cmp"
 	"math"
 	"net/url"
 	"sync/atomic"
@@ -12,8 +13,8 @@ const (
 	AvoidancePeriod = 5 * time.Second
 	// probeInterval is the silence after which a source is probed, and the shortest time between its probes.
 	probeInterval = 250 * time.Millisecond
-	// halfLife is that of a mean without new samples, so a source that nobody asks is tried again.
-	halfLife = 2 * time.Second
+	// defaultHalfLife is that of a mean without new samples, so a source that nobody asks is tried again.
+	defaultHalfLife = 2 * time.Second
 	// The weight of a sample grows with the time since the previous one, within these limits.
 	minSampleWeight, maxSampleWeight = 1.0 / 8, 1.0 / 3
 	// A sample counts as at most maxSampleFactor times the mean or the slow limit, so one outlier hardly makes a source slow.
@@ -35,14 +36,18 @@ type Machine struct {
 	silentSince     instant // the first request since the last response
 }
 
-func (machine *Machine) computeDecay(now time.Duration) float64 {
-	return math.Exp2(-float64(machine.sampledAt.getAge(now, never)) / float64(halfLife))
+func (machine *Machine) computeDecay(model *Model, now time.Duration) float64 {
+	return math.Exp2(-float64(machine.sampledAt.getAge(now, never)) / float64(cmp.Or(model.HalfLife, defaultHalfLife)))
 }
 
-func (machine *Machine) addSample(sample, slowLimit, now time.Duration) {
-	mean, decay := float64(machine.meanNanoseconds.Load()), machine.computeDecay(now)
+func (machine *Machine) addSample(model *Model, sample, slowLimit, now time.Duration) {
+	mean, decay := float64(machine.meanNanoseconds.Load()), machine.computeDecay(model, now)
 	bounded := min(float64(min(sample, maxSample)), maxSampleFactor*max(mean*decay, float64(slowLimit)))
-	machine.meanNanoseconds.Store(int64(min(decay, 1-minSampleWeight)*mean + min(max(1-decay, minSampleWeight), maxSampleWeight)*bounded))
+	minWeight := minSampleWeight
+	if sample > slowLimit {
+		minWeight = max(minWeight, model.SlowSampleWeight)
+	}
+	machine.meanNanoseconds.Store(int64(min(decay, 1-minWeight)*mean + min(max(1-decay, minWeight), maxSampleWeight)*bounded))
 	machine.sampleCountBits.Store(math.Float64bits(machine.getSampleCount()*decay + 1))
 	machine.sampledAt.setTime(now)
 }
@@ -58,12 +63,16 @@ func (machine *Machine) addLoss(age time.Duration) {
 }
 
 // predictLatency returns at least floor.
-func (machine *Machine) predictLatency(floor, now time.Duration) time.Duration {
-	prediction := max(floor, machine.silentSince.getAge(now, 0))
-	if mean := time.Duration(machine.meanNanoseconds.Load()); mean > prediction {
-		prediction = max(prediction, time.Duration(float64(mean)*machine.computeDecay(now)))
+func (machine *Machine) predictLatency(model *Model, floor, now time.Duration) time.Duration {
+	return machine.getMean(model, max(floor, machine.silentSince.getAge(now, 0)), now)
+}
+
+// getMean returns the decayed mean, or floor if that is larger.
+func (machine *Machine) getMean(model *Model, floor, now time.Duration) time.Duration {
+	if mean := time.Duration(machine.meanNanoseconds.Load()); mean > floor {
+		return max(floor, time.Duration(float64(mean)*machine.computeDecay(model, now)))
 	}
-	return prediction
+	return floor
 }
 
 // Source is one process that can answer requests.
@@ -140,9 +149,9 @@ func (source *Source) RecordLatency(latency, now time.Duration) {
 
 func (source *Source) addSample(latency, now time.Duration) {
 	slowLimit := source.model.getSlowLimit()
-	source.own.addSample(latency, slowLimit, now)
+	source.own.addSample(source.model, latency, slowLimit, now)
 	if source.machine != &source.own {
-		source.machine.addSample(latency, slowLimit, now)
+		source.machine.addSample(source.model, latency, slowLimit, now)
 	}
 }
 
@@ -178,9 +187,9 @@ func (source *Source) PredictLatency(now time.Duration) time.Duration {
 }
 
 func (source *Source) predictLatency(floor, now time.Duration) time.Duration {
-	prediction := source.own.predictLatency(floor, now)
+	prediction := source.own.predictLatency(source.model, floor, now)
 	if source.machine != &source.own {
-		prediction = source.machine.predictLatency(prediction, now)
+		prediction = source.machine.predictLatency(source.model, prediction, now)
 	}
 	return prediction
 }

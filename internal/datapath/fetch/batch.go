@@ -34,6 +34,7 @@ type shardMessage struct {
 	node       clustermap.NodeIndex
 	sentAt     time.Duration
 	shardBytes int64
+	isTimed    bool // Its duration is a sample of the latency model.
 	// calls have equally many of the request's ranges, in order. The elements beyond its length are reused.
 	calls   []*call
 	request wire.ReadShardsRequest
@@ -63,6 +64,7 @@ func (fetch *Fetch) createShardMessage(node clustermap.NodeIndex) *shardMessage 
 	message := fetch.fetcher.shardMessages.Get().(*shardMessage)
 	message.node = node
 	message.shardBytes = fetch.machine.getShardBytes()
+	message.isTimed = fetch.machine.isTimed() && fetch.IsConnected(node)
 	message.calls = message.calls[:0]
 	message.request = wire.ReadShardsRequest{Ranges: message.request.Ranges[:0], Priority: wire.PriorityBackground}
 	message.pending.Receiver = message
@@ -99,6 +101,12 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 			latency -= response.DiskTime
 		}
 		message.view.RecordLatency(message.node, message.shardBytes, latency)
+		if message.isTimed {
+			if response.DiskBacklog > 0 { // The backlog has its own estimate.
+				latency -= response.DiskTime
+			}
+			message.view.RecordDuration(message.node, latency, true)
+		}
 		message.view.RecordDiskBacklog(message.node, response.DiskBacklog)
 	}
 	message.prefetchMachines()

@@ -27,6 +27,7 @@ type silentCluster struct {
 func (cluster *silentCluster) GetMap() *clustermap.Map     { return cluster.clusterMap }
 func (cluster *silentCluster) GetPeer(string) rpc.Peer     { return cluster }
 func (cluster *silentCluster) GetRoundTrip() time.Duration { return cluster.roundTrip }
+func (*silentCluster) IsConnected() bool                   { return true }
 
 func (cluster *silentCluster) Send(request rpc.Request, _ func(rpc.Response)) (cancel func()) {
 	cluster.messageCount++

@@ -27,6 +27,8 @@ type chunkCall struct {
 	view    peer.View
 	request wire.ReadChunksRequest
 	pending peer.Pending[wire.ReadChunksResponse]
+	// isTimed marks a call of peer.View.RecordRequest. It is never canceled, so its whole duration is known.
+	isTimed bool
 }
 
 func (fetch *Fetch) addCall(added *call, tag int, node clustermap.NodeIndex) {
@@ -74,21 +76,37 @@ func (fetch *Fetch) StartChunkRead(tag int, node clustermap.NodeIndex, request *
 	fetch.addCall(&started.call, tag, node)
 	started.fetcher = fetch.fetcher
 	started.view = fetch.View
-	started.canceler = &started.pending
+	started.isTimed = request.Mode == wire.ReadModeReplica && fetch.machine.isTimed() && fetch.IsConnected(node)
+	if started.isTimed {
+		fetch.RecordRequest(node)
+	} else {
+		started.canceler = &started.pending
+	}
 	started.request = *request
 	started.pending.Receiver = started
 	peer.StartOnLoop(fetch.loop, fetch.View, node, wire.ReadChunks, &started.request, options, &started.pending)
 }
 
-// isLateResolution reports whether a batched rebuild was refused, or took longer than its batch and its round trip explain.
-func (ended *chunkCall) isLateResolution(now time.Duration) bool {
-	view := &ended.view
-	id := &ended.request.Range.ID
-	if !ended.request.IsCommitted || !IsBatched(view.Map, view.Region, *id) {
-		return false
+// recordDuration tells the latency model how long the node has taken.
+func (ended *chunkCall) recordDuration(duration time.Duration) {
+	view, request, status := &ended.view, &ended.request, ended.pending.Response.Status
+	group, isAnswered := request.Range.ID.GetGroup(), ended.pending.Err == nil
+	// Any candidate but the first may have waited for the owner.
+	mayHaveWaited := request.NeedsResolver && status == wire.StatusCommitted && ended.node != view.GetNode(group, view.Region*view.GetWidth(group))
+	if ended.isTimed && isAnswered && !mayHaveWaited {
+		view.RecordDuration(ended.node, duration, status == wire.StatusOK)
+	} else if ended.isTimed {
+		view.RecordEnd(ended.node)
 	}
-	limit := view.GetCrossRegionRoundTrip(id.GetGroup())*7/4 + view.GetLink(ended.node).GetLatencyLimit(0)
-	return ended.pending.Response.Status == wire.StatusOverloaded || now-ended.sentAt > limit
+	switch {
+	case !isAnswered:
+	case request.Mode == wire.ReadModeReplica && status == wire.StatusOK:
+		view.RecordLatency(ended.node, request.Range.GetSizeBytes(), duration)
+	case request.Mode == wire.ReadModeReplica:
+		view.RecordLatency(ended.node, 0, duration)
+	case request.IsCommitted && IsBatched(view.Map, view.Region, request.Range.ID):
+		view.RecordRebuild(ended.node, group, duration, status == wire.StatusOverloaded)
+	}
 }
 
 // HandleReply implements the receiver of peer.Pending.
@@ -96,16 +114,7 @@ func (ended *chunkCall) HandleReply(loop *eventloop.Loop, _ int) {
 	now := loop.GetTime()
 	response := &ended.pending.Response
 	callErr := ended.pending.Err
-	if callErr == nil && ended.request.Mode == wire.ReadModeReplica {
-		var sizeBytes int64
-		if response.Status == wire.StatusOK {
-			sizeBytes = ended.request.Range.GetSizeBytes()
-		}
-		ended.view.RecordLatency(ended.node, sizeBytes, now-ended.sentAt)
-	}
-	if callErr == nil && ended.isLateResolution(now) {
-		ended.view.RecordLateResolver(ended.node)
-	}
+	ended.recordDuration(now - ended.sentAt)
 	if fetch := ended.fetch; fetch != nil {
 		fetch.removeCall(&ended.call, now)
 		fetch.runEventStep(func() {

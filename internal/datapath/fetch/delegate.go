@@ -124,7 +124,22 @@ func (machine *Machine) planDelegate() {
 	case isHedgeLocal:
 		shardLatency := machine.driver.EstimateLink(resolvers[0].node, machine.getShardBytes()).usualLatency
 		resolvers[0].limit = min(shardLatency+localStartMargin, resolverLimit)
+	case machine.isResolverReplaceable() && machine.answer.Route.IsCommitted:
+		machine.limitSlowResolver(resolvers)
 	}
+}
+
+// limitSlowResolver hedges the first of resolvers, if it is slow, once a rebuild has usually ended. A rebuild waits for its
+// resolver at least three times. If that costs more than a second rebuild, the video's first reader hedges at once.
+func (machine *Machine) limitSlowResolver(resolvers []source) {
+	first, latency := &resolvers[0], &machine.plan.latencies[machine.region]
+	roundTrip := machine.driver.GetCrossRegionRoundTrip(machine.getGroup())
+	first.isReplaceable = true
+	latency.slowNodeLimit = roundTrip*7/4 + latency.limit
+	if !machine.isRangeRepeated() && machine.driver.GetSlowLatency(first.node) > max(roundTrip/2, latency.limit) {
+		latency.slowNodeLimit = 0
+	}
+	machine.rankSources(resolvers[1:])
 }
 
 // prepareDelegation completes the request to the resolver at index.

@@ -103,7 +103,7 @@ func (machine *Machine) orderRemoteRegions(seed uint64) [2]int {
 func (machine *Machine) countUsableHolders(region, maxCount int) (usableCount int) {
 	for slot := region * machine.width; slot < (region+1)*machine.width && usableCount < maxCount; slot++ {
 		node := machine.slots[slot].Node
-		if machine.driver.GetHealth(node) == health.Responsive && !machine.driver.IsSlow(node) {
+		if machine.driver.GetHealth(node) == health.Responsive && !machine.isSlow(node) {
 			usableCount++
 		}
 	}
@@ -147,7 +147,10 @@ func (machine *Machine) planGather() {
 	machine.addShardSources(remoteRegions[0])
 	machine.deferBusyHolders(plan.sources[localCount:])
 	machine.addShardSources(remoteRegions[1])
-	machine.deferSlowHolders(plan.sources[localCount:])
+	machine.rankSources(plan.sources[localCount:])
+	if machine.isTimed() && chunkRange.Count > 0 {
+		machine.addSpareShards(remoteRegions[1])
+	}
 	if chunkRange.Count > 1 {
 		plan.latencies[machine.region].slowNodeLimit = slowNeighborLimit
 	}
@@ -156,18 +159,6 @@ func (machine *Machine) planGather() {
 		local, roundTrip := &plan.latencies[machine.region], plan.latencies[remoteRegions[0]].minimum
 		local.limit, local.slowNodeLimit = max(local.limit, roundTrip), max(local.slowNodeLimit, roundTrip)
 	}
-}
-
-// deferSlowHolders moves the slow holders to the end of sources, which are those of the other regions. The plan would
-// otherwise ask them, take their number for the sign of a busy cluster, and wait for them.
-func (machine *Machine) deferSlowHolders(sources []source) {
-	var slowSlots clustermap.SlotSet
-	for index := range sources {
-		if machine.driver.IsSlow(sources[index].node) {
-			slowSlots = slowSlots.With(int(sources[index].slot))
-		}
-	}
-	deferSlots(sources, slowSlots)
 }
 
 // deferSlots moves the sources of slots behind the others, and otherwise keeps their order.

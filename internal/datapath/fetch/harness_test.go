@@ -390,7 +390,14 @@ func (fake *fakeDriver) ReportWrongShard(wrong erasure.BadShard) {
 func (fake *fakeDriver) GetHealth(node clustermap.NodeIndex) health.State {
 	return fake.nodes[node].health
 }
-func (fake *fakeDriver) IsSlow(node clustermap.NodeIndex) bool   { return fake.nodes[node].isSlow }
+
+func (fake *fakeDriver) GetSlowLatency(node clustermap.NodeIndex) time.Duration {
+	if fake.nodes[node].isSlow {
+		return 50 * time.Millisecond
+	}
+	return 0
+}
+
 func (fake *fakeDriver) LacksCores() bool                        { return fake.lacksCores }
 func (fake *fakeDriver) RefundRetry()                            { fake.tokenCount-- }
 func (fake *fakeDriver) ReleaseBytes(error)                      { fake.ticketCount-- }

@@ -64,6 +64,7 @@ func (cluster *loopbackCluster) GetMap() *clustermap.Map       { return cluster.
 func (cluster *loopbackCluster) GetPeer(string) rpc.Peer       { return cluster }
 func (*loopbackCluster) GetHealth() health.State               { return health.Responsive }
 func (*loopbackCluster) GetRoundTrip() time.Duration           { return remoteRoundTrip }
+func (*loopbackCluster) IsConnected() bool                     { return true }
 func (*loopbackCluster) GetSilenceDuration() time.Duration     { return 0 }
 func (*loopbackCluster) GetBulkSilenceDuration() time.Duration { return 0 }
 

@@ -13,7 +13,8 @@ const overdueFactor = 5
 // planEnvironment is what a plan needs to know of other nodes, and of this node's retry budget.
 type planEnvironment interface {
 	GetHealth(node clustermap.NodeIndex) health.State
-	IsSlow(node clustermap.NodeIndex) bool
+	// GetSlowLatency is 0 unless the node is slow.
+	GetSlowLatency(node clustermap.NodeIndex) time.Duration
 	GetSilenceDuration(node clustermap.NodeIndex) time.Duration
 	GetBulkSilenceDuration(node clustermap.NodeIndex) time.Duration
 	GetDiskBacklog(node clustermap.NodeIndex) time.Duration
@@ -36,16 +37,20 @@ type source struct {
 	limit time.Duration
 	// suspectLimit is the time for which the request is counted on while its node is suspect and sends nothing at all.
 	suspectLimit time.Duration
-	sentAt       time.Duration
-	node         clustermap.NodeIndex
-	region       uint8
-	slot         uint8
-	state        sourceState
+	// slowLatency is the key of rankSources.
+	slowLatency time.Duration
+	sentAt      time.Duration
+	node        clustermap.NodeIndex
+	region      uint8
+	slot        uint8
+	state       sourceState
 	// joinsPrevious makes the plan ask this source whenever it asks the one before. If tryChargeHedge refuses it then,
 	// it is asked later like any other source.
 	joinsPrevious bool
 	// isParent marks a parent in a fan-out tree. It only relieves the next source, so replacing it takes no token.
 	isParent bool
+	// isReplaceable applies the slowNodeLimit of its region, although it has a limit of its own.
+	isReplaceable bool
 	// isCharged says that asking it took a token of the retry budget.
 	isCharged bool
 	// isHedge says that its request had wire.ReadChunksRequest.IsHedge.
@@ -86,6 +91,9 @@ type plan struct {
 	spareCount int
 	// maxLateCount is a number of late requests that is no sign of a busy cluster, even if it exceeds a fifth.
 	maxLateCount int
+	// maxSlowCount is a further such number, of requests to nodes that are known to be slow. Replacing those takes no
+	// token, because all rebuilds of a batch would need one at once.
+	maxSlowCount int
 	// The time for which the first requests wait before they leave.
 	localBatchDelay, remoteBatchDelay time.Duration
 
@@ -108,6 +116,7 @@ type plan struct {
 type expectedParts struct {
 	onTime, late, overdue clustermap.SlotSet // onTime includes the received parts.
 	lateCount             int                // Includes the overdue requests.
+	slow                  clustermap.SlotSet // The late or overdue parts whose nodes are known to be slow.
 	isImpaired            [clustermap.RegionCount]bool
 	checkDelay            time.Duration // 0 if no request is worth waiting for.
 }
@@ -179,7 +188,8 @@ func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now t
 	if latency.silenceLimit > 0 && plan.getConnectionSilence(asked, environment) > elapsed-latency.minimum/2 {
 		limit = min(limit, latency.silenceLimit)
 	}
-	if asked.limit == 0 && environment.IsSlow(asked.node) {
+	isSlow := (asked.limit == 0 || asked.isReplaceable) && environment.GetSlowLatency(asked.node) > 0
+	if isSlow {
 		limit = min(limit, latency.slowNodeLimit)
 	}
 	peerHealth := environment.GetHealth(asked.node)
@@ -201,6 +211,9 @@ func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now t
 		expected.overdue |= asked.parts
 		expected.lateCount++
 	}
+	if isSlow && isHealthy && !isOnTime {
+		expected.slow |= asked.parts
+	}
 	expected.isImpaired[asked.region] = expected.isImpaired[asked.region] || !isOnTime
 	if peerHealth >= plan.failedHealth {
 		return
@@ -221,7 +234,7 @@ func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now t
 
 func (plan *plan) lacksParts(expected *expectedParts, countsOverdue bool) bool {
 	parts := expected.onTime
-	if expected.lateCount > max(1, plan.requiredCount/5, plan.maxLateCount) {
+	if expected.lateCount-min(expected.slow.Count(), plan.maxSlowCount) > max(1, plan.requiredCount/5, plan.maxLateCount) {
 		parts |= expected.late
 		if countsOverdue {
 			parts |= expected.overdue
@@ -232,8 +245,11 @@ func (plan *plan) lacksParts(expected *expectedParts, countsOverdue bool) bool {
 
 // tryChargeHedge reports whether a source that the plan needs may be asked now.
 func (plan *plan) tryChargeHedge(expected *expectedParts, next *source, environment planEnvironment) bool {
-	replacesLateRequest := expected.onTime.Count() < plan.requiredCount &&
-		(expected.onTime|expected.late).Count() >= plan.requiredCount
+	late := expected.late
+	if expected.slow.Count() <= plan.maxSlowCount {
+		late &^= expected.slow
+	}
+	replacesLateRequest := expected.onTime.Count() < plan.requiredCount && (expected.onTime|late).Count() >= plan.requiredCount
 	if !replacesLateRequest {
 		return true
 	}

@@ -21,8 +21,11 @@ type fakePeers struct {
 
 func (peers fakePeers) GetHealth(node clustermap.NodeIndex) health.State { return peers.health[node] }
 
-func (peers fakePeers) IsSlow(node clustermap.NodeIndex) bool {
-	return slices.Contains(peers.slow, int(node))
+func (peers fakePeers) GetSlowLatency(node clustermap.NodeIndex) time.Duration {
+	if slices.Contains(peers.slow, int(node)) {
+		return testLimit
+	}
+	return 0
 }
 
 func (peers fakePeers) GetBulkSilenceDuration(node clustermap.NodeIndex) time.Duration {

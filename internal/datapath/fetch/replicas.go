@@ -86,9 +86,8 @@ func (machine *Machine) planLocate() {
 	}
 	machine.addHolders(machine.getCandidates(machine.region))
 	sources := machine.plan.sources[parentCount:]
-	if !machine.asksDisks() && len(sources) > 1 &&
-		machine.driver.IsSlow(sources[0].node) && !machine.driver.IsSlow(sources[1].node) {
-		sources[0], sources[1] = sources[1], sources[0]
+	if !machine.asksDisks() { // The third candidate stays last, because it has no replica.
+		machine.rankSources(sources[:min(len(sources), clustermap.PrimaryCount)])
 	}
 }
 
@@ -120,9 +119,13 @@ func (machine *Machine) planSearch() {
 		machine.addSource(hint, limit)
 	}
 	regions := machine.orderRemoteRegions(uint64(machine.getGroup()))
+	hintCount := len(machine.plan.sources)
 	for position := range clustermap.CandidateCount {
 		for _, region := range regions {
 			machine.addSource(machine.getCandidates(region)[position].Node, limit)
+		}
+		if position == clustermap.PrimaryCount-1 {
+			machine.rankSources(machine.plan.sources[hintCount:])
 		}
 	}
 	for position := range clustermap.CandidateCount {

@@ -59,7 +59,32 @@ func TestRebuildAsksNoSlowHolderOfAnotherRegion(t *testing.T) {
 	fake.avoidThirdRegion()
 	fake.getHolder(5).isSlow = true
 	fake.getHolder(6).isSlow = true
+	fake.lacksCores = true
 	fake.requireFetch(fake.createRebuildGoal(0, 1), nil, 0, 1, 2, 3, 4, 7, 8)
+}
+
+func TestSmallRebuildAsksForSpareShardsWhileAHolderIsSlow(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		slowSlots, expectedSlots []int
+		diskBacklog              time.Duration
+	}{
+		"one slow holder":             {[]int{1}, []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, 0},
+		"no slow holder is the spare": {[]int{5, 6}, []int{0, 1, 2, 3, 4, 7, 8, 9}, 0},
+		"busy disks":                  {[]int{1}, []int{0, 1, 2, 3, 4, 6, 7, 5}, time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fake := newFakeDriver(t, createVideo(t, testWidth, smallVideoBytes))
+			fake.avoidThirdRegion()
+			fake.hasBudget = testCase.diskBacklog > 0
+			for slot := range testWidth {
+				fake.getHolder(slot).diskBacklog = testCase.diskBacklog
+			}
+			for _, slot := range testCase.slowSlots {
+				fake.getHolder(slot).isSlow = true
+			}
+			fake.requireFetch(fake.createRebuildGoal(0, 1), nil, testCase.expectedSlots...)
+		})
+	}
 }
 
 func (fake *fakeDriver) avoidThirdRegion() {

@@ -67,7 +67,7 @@ func (resolver *Resolver) tryAnswerOnLoop(origin peer.Origin, request *wire.Read
 		return response
 	}
 	view := resolver.Network.GetView()
-	if !isOwner(view, request.Range.ID.GetGroup()) {
+	if !view.HasGroup(request.Range.ID.GetGroup()) || !isOwner(view, request.Range.ID.GetGroup()) {
 		return nil
 	}
 	resolver.addRoute(view, request, response, selectResolver(view, origin, request.Range.ID))
@@ -99,7 +99,7 @@ func (resolver *Resolver) addRoute(
 ) {
 	id := request.Range.ID
 	now := time.Now()
-	mustAnnounce := false
+	var isNewChoice, mustAnnounce bool
 	response.Target = proposed
 	response.HasResolver = proposed != clustermap.NoNode
 	resolver.assignments.update(id, now, func(assigned assignment) assignment {
@@ -108,6 +108,7 @@ func (resolver *Resolver) addRoute(
 		assigned.countRequest(request, now)
 		response.IsPopular = assigned.starts.Count >= minPopularStartCount
 		if response.HasResolver {
+			isNewChoice = !assigned.choice.isUsable(view)
 			assigned.choice.proposeResolver(view, proposed)
 			response.Target = assigned.choice.resolver
 			isWorthAnnouncing := id.GetSizeBytes() > videoid.SmallBytes || assigned.starts.Count >= minBurstStartCount
@@ -120,7 +121,9 @@ func (resolver *Resolver) addRoute(
 		return assigned
 	})
 	if mustAnnounce {
-		announceResolver(view, &wire.ResolverProposal{ID: id, Resolver: response.Target})
+		announceResolver(view, view.GetRegionCandidates(id.GetGroup(), view.Region), wire.ResolverProposal{ID: id, Resolver: response.Target})
+	} else if _, slow := findEarlierCandidates(view, id.GetGroup()); isNewChoice && slow != 0 {
+		announceResolver(view, slow, wire.ResolverProposal{ID: id, Resolver: response.Target})
 	}
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.
 	response.IsStripeUnreachable = id.GetChunkCount() > 1 && isStripeUnreachable(view, id.GetGroup())

@@ -15,13 +15,16 @@ import (
 // minOwnerTimeout lets a running candidate answer, however long the request has waited.
 const minOwnerTimeout = 15 * time.Millisecond
 
+var proposalOptions = peer.Options{Timeout: RetentionPeriod, IsTimed: true}
+
 // choice is a candidate's record of the resolver of a cold video.
 //
 // A gateway hedges a late candidate, so all three candidates of a region must name the same resolver. Only the owner,
-// which is the first responsive candidate, selects one. Gateways ask it first, so a video's first reader normally causes
+// which is the first candidate that responds and is not slow, selects one. Gateways ask it first, so a video's first reader normally causes
 // no call between candidates. Any other candidate asks the owner, and replaces it after a timeout.
 //
-// A candidate also announces the resolver, without waiting for an answer, but that of a small video only in a burst.
+// A candidate also announces the resolver, without waiting for an answer, but that of a small video only in a burst, or to a
+// slow candidate that it has skipped, which some gateways may still ask first.
 // The other candidates then need no call, and a new owner keeps that resolver. A disagreement costs one more rebuild.
 type choice struct {
 	hasResolver bool
@@ -47,8 +50,28 @@ func (state *choice) proposeResolver(view peer.View, node clustermap.NodeIndex) 
 	}
 }
 
+// findEarlierCandidates returns the responsive candidates of this region that precede this node, by whether they are slow.
+func findEarlierCandidates(view peer.View, group uint32) (timely, slow clustermap.SlotSet) {
+	for slot := range view.GetRegionCandidates(group, view.Region).All() {
+		switch candidate := view.GetNode(group, slot); {
+		case candidate == view.Self:
+			return timely, slow
+		case !view.IsResponsive(candidate):
+		case view.IsSlow(candidate):
+			slow = slow.With(slot)
+		default:
+			timely = timely.With(slot)
+		}
+	}
+	return timely, slow
+}
+
 func isOwner(view peer.View, group uint32) bool {
-	return view.HasGroup(group) && view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region))
+	if !view.HoldsSlotIn(group, view.GetRegionCandidates(group, view.Region)) {
+		return false
+	}
+	timely, _ := findEarlierCandidates(view, group)
+	return timely == 0
 }
 
 // findResolver returns the node that rebuilds a cold video for this region, or clustermap.NoNode if request needs none.
@@ -88,18 +111,13 @@ func (resolver *Resolver) askOwner(
 	view peer.View, origin peer.Origin, id videoid.ID, deadline time.Time,
 ) clustermap.NodeIndex {
 	selected := selectResolver(view, origin, id)
-	for slot := range view.GetRegionCandidates(id.GetGroup(), view.Region).All() {
+	timely, _ := findEarlierCandidates(view, id.GetGroup())
+	for slot := range timely.All() {
 		candidate := view.GetNode(id.GetGroup(), slot)
-		if candidate == view.Self {
-			break
-		}
-		if !view.IsResponsive(candidate) {
-			continue
-		}
 		// The call's own timeout would mark candidate as stalled.
 		ctx, cancel := context.WithTimeout(resolver.ctx, max(time.Until(deadline), minOwnerTimeout))
 		proposal := &wire.ResolverProposal{ID: id, Resolver: selected}
-		answer, err := peer.Call(ctx, view, candidate, wire.ProposeResolver, proposal, peer.Options{Timeout: RetentionPeriod})
+		answer, err := peer.Call(ctx, view, candidate, wire.ProposeResolver, proposal, proposalOptions)
 		cancel()
 		if err == nil && canResolve(view, answer.Resolver) {
 			return answer.Resolver
@@ -111,10 +129,10 @@ func (resolver *Resolver) askOwner(
 	return selected
 }
 
-func announceResolver(view peer.View, proposal *wire.ResolverProposal) {
-	for _, candidate := range view.GetHolders(proposal.ID.GetGroup(), view.GetRegionCandidates(proposal.ID.GetGroup(), view.Region)) {
+func announceResolver(view peer.View, slots clustermap.SlotSet, proposal wire.ResolverProposal) {
+	for _, candidate := range view.GetHolders(proposal.ID.GetGroup(), slots) {
 		if candidate != view.Self && view.IsResponsive(candidate) {
-			peer.Notify(view, candidate, wire.ProposeResolver, proposal, peer.Options{Timeout: RetentionPeriod})
+			peer.Notify(view, candidate, wire.ProposeResolver, &proposal, proposalOptions)
 		}
 	}
 }

@@ -42,6 +42,7 @@ type responsivePeers struct{ rpc.Peer }
 func (peers responsivePeers) GetPeer(string) rpc.Peer { return peers }
 func (responsivePeers) GetHealth() health.State       { return health.Responsive }
 func (responsivePeers) GetRoundTrip() time.Duration   { return 0 }
+func (responsivePeers) IsConnected() bool             { return true }
 
 func (responsivePeers) Send(_ rpc.Request, done func(rpc.Response)) (cancel func()) {
 	done(rpc.Response{Err: wire.ErrFailed})

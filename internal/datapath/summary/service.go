@@ -145,8 +145,15 @@ func findSpread(summary *wire.RegionSummary, id videoid.ID) routing.Spread {
 
 // storeSummary takes over summary, which must not change afterwards.
 func (service *Service) storeSummary(summary wire.RegionSummary) {
-	if summary.Region >= 0 && summary.Region < clustermap.RegionCount {
-		service.summaries[summary.Region].Store(&receivedSummary{summary, time.Now()})
+	if summary.Region < 0 || summary.Region >= clustermap.RegionCount {
+		return
+	}
+	service.summaries[summary.Region].Store(&receivedSummary{summary, time.Now()})
+	view := service.Network.GetView()
+	for _, avoided := range summary.Nodes {
+		if avoided.Condition == routing.Slow {
+			view.RecordSlowReport(avoided.Node)
+		}
 	}
 }
 

@@ -55,6 +55,12 @@ func (step *step) copyWithView(view peer.View) *step {
 func (step *step) planRoutes(slots clustermap.SlotSet) []route {
 	view := step.view
 	preferred := view.GetResponsiveSlots(step.group, slots) &^ view.GetStalledSlots(step.group, slots)
+	for region := range clustermap.RegionCount {
+		regional := preferred & view.GetRegionSlots(step.group, region)
+		if slow := view.GetSlowSlots(step.group, regional); slow != regional {
+			preferred &^= slow
+		}
+	}
 	return planRoutes(view.Map, step.group, view.Region, slots, preferred, step.request.ChunkIndex)
 }
 

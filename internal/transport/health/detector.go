@@ -1,5 +1,5 @@
 // Package health judges peers from their responses, without I/O: whether a peer answers at all
-// (detector.go), how long answers usually take (latency.go), whether one peer is slow (record.go), and when
+// (detector.go), how long answers usually take (latency.go), whether one peer is stalled (record.go), and when
 // a call expires (timeout.go).
 //
 // Invariant: these judgments affect cost only. No durability decision depends on them.

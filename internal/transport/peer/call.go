@@ -22,6 +22,8 @@ type Options struct {
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
+	// IsTimed says that the call is small and that its handler waits for nothing, so its duration shows whether the node is slow.
+	IsTimed bool
 }
 
 // Start calls a method on node, which may be this node, and passes the outcome to done exactly
@@ -35,6 +37,9 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 	}
 	call := view.newRequest(uint8(method), options)
 	call.Message = request
+	if options.IsTimed {
+		done = startTiming(view, node, done)
+	}
 	return view.getPeer(node).Send(call, func(response rpc.Response) {
 		if err := view.recordOutcome(node, response); err != nil {
 			done(nil, err)
@@ -42,6 +47,23 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 		}
 		done(decodeMessage[Response](response.Body, response.Owner))
 	})
+}
+
+// startTiming returns done with the record of the call's duration. That of a call which has to dial is no sample.
+func startTiming[Response any](view View, node clustermap.NodeIndex, done func(*Response, error)) func(*Response, error) {
+	if !view.IsConnected(node) {
+		return done
+	}
+	view.RecordRequest(node)
+	sentAt := view.readClock()
+	return func(response *Response, err error) {
+		if err == nil {
+			view.RecordDuration(node, view.readClock()-sentAt, false)
+		} else {
+			view.RecordEnd(node)
+		}
+		done(response, err)
+	}
 }
 
 func (view View) newRequest(method uint8, options Options) rpc.Request {

@@ -59,11 +59,6 @@ func (view View) IsConnected(node clustermap.NodeIndex) bool {
 	return node == view.Self || view.getPeer(node).IsConnected()
 }
 
-// RecordResponse takes the outcome of a read from node.
-func (view View) RecordResponse(node clustermap.NodeIndex, isLate bool) {
-	view.getPeer(node).AddResponse(isLate)
-}
-
 // RecordStatus takes the outcome of a disk operation on node, which is wire.StatusStalled if the caller stops
 // waiting for it. wire.StatusOK ends a stall. Start records timeouts itself, and Scatter its results.
 func (view View) RecordStatus(node clustermap.NodeIndex, status wire.Status) {
@@ -76,9 +71,6 @@ func (view View) RecordStatus(node clustermap.NodeIndex, status wire.Status) {
 		view.getPeer(node).EndStall()
 	}
 }
-
-// IsSlow reports whether reads should avoid node, if others suffice.
-func (view View) IsSlow(node clustermap.NodeIndex) bool { return view.getPeer(node).IsSlow() }
 
 // IsStalled reports whether writes and background work should avoid node, if others suffice.
 func (view View) IsStalled(node clustermap.NodeIndex) bool { return view.getPeer(node).IsStalled() }

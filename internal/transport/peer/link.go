@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
@@ -17,6 +18,8 @@ type Link struct {
 
 type linkState struct {
 	latency health.Latency
+	// model compares the peers of the region. Its samples exclude the round trip.
+	model latency.Model
 	// lastReadAt is the time of the latest response to a read, in Unix nanoseconds.
 	lastReadAt atomic.Int64
 	// watchTrigger ends the idle sleep of the link's watcher.
@@ -44,18 +47,12 @@ func (link Link) GetLatencyLimit(sizeBytes int64) time.Duration {
 func (link Link) GetLastReadTime() time.Time { return link.state.getLastReadTime() }
 
 // RecordLatency takes the latency of a read of sizeBytes that node has answered from its disks.
-func (view View) RecordLatency(node clustermap.NodeIndex, sizeBytes int64, latency time.Duration) {
+func (view View) RecordLatency(node clustermap.NodeIndex, sizeBytes int64, duration time.Duration) {
 	link := view.GetLink(node)
-	link.state.latency.AddSample(sizeBytes, latency-link.RoundTrip)
+	link.state.latency.AddSample(sizeBytes, duration-link.RoundTrip)
 	if now := time.Now().UnixNano(); time.Duration(now-link.state.lastReadAt.Swap(now)) >= watchDuration {
 		for region := range view.network.links {
 			view.network.links[region].watchTrigger.Fire()
 		}
 	}
-}
-
-// RecordFailedRead counts as two late responses, which make node slow at once.
-func (view View) RecordFailedRead(node clustermap.NodeIndex) {
-	view.RecordResponse(node, true)
-	view.RecordResponse(node, true)
 }

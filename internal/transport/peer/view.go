@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
@@ -45,11 +46,13 @@ type Network struct {
 	loops              *eventloop.Group
 
 	codecs        erasure.Codecs
-	lateResolvers lateResolvers
+	startedAt     time.Time // The origin of the times of package latency.
+	resolverModel latency.Model
 	verifier      verifier
 	identity      atomic.Pointer[clustermap.DiskIdentity]
 
-	peersMutex sync.Mutex                                  // Serializes the writers of peers.
+	peersMutex sync.Mutex // Serializes the writers of peers, and guards machines.
+	machines   map[int]*latency.Machine
 	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.
 }
 
@@ -59,13 +62,15 @@ type peerState struct {
 	health.Record
 	diskBacklog health.DiskBacklog
 	name        string
+	// source times the calls that the peer answers by itself, and resolver its batched rebuilds.
+	source, resolver *latency.Source
 }
 
 // NewNetwork returns the network of node self. Calls that it makes to itself end with ctx.
 func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, directory rpc.Directory) *Network {
 	network := &Network{ctx: ctx, self: self, maps: maps, directory: directory}
 	network.peers.Store(new([]atomic.Pointer[peerState]))
-	network.lateResolvers.counters = map[clustermap.NodeIndex]health.DecayingCounter{}
+	network.initializeModels()
 	for region := range network.links {
 		network.links[region].watchTrigger = wait.NewTrigger()
 	}
@@ -108,6 +113,7 @@ func (view View) addPeer(node clustermap.NodeIndex) *peerState {
 	added := &peerState{Peer: network.directory.GetPeer(name), name: name}
 	network.peersMutex.Lock()
 	defer network.peersMutex.Unlock()
+	network.addSourcesLocked(added, &view.Nodes[node])
 	peers := *network.peers.Load()
 	if int(node) >= len(peers) {
 		grown := make([]atomic.Pointer[peerState], len(view.Nodes))

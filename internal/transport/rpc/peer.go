@@ -224,7 +224,9 @@ func (peer *peer) markDownLocked(cause error, failures []failure) []failure {
 		peer.neededAt.Store(int64(now))
 		peer.downAt = now
 		peer.setHealthLocked(health.Down)
-		peer.transport.startGoroutine(func() { peer.transport.options.Logger.Info("peer is down", "peer", peer.name, "error", cause) })
+		if peer.transport.downLogLimiter.Allow() {
+			peer.transport.startGoroutine(func() { peer.transport.options.Logger.Info("peer is down", "peer", peer.name, "error", cause) })
+		}
 	}
 	peer.scheduleCheckLocked(max(now, peer.nextProbeAt))
 	return peer.removeConnectionsLocked(peer.downErr, failures)

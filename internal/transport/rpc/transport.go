@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
@@ -18,6 +19,8 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
+
+const downLogInterval, downLogBurstCount = time.Second, 16
 
 // Transport implements Caller, and serves the calls of other processes. It is safe for concurrent use.
 type Transport struct {
@@ -37,6 +40,9 @@ type Transport struct {
 	activities                     sync.WaitGroup // goroutines, open connections and unanswered requests
 
 	requestBudget *semaphore.Weighted // of requestBudgetBytes
+
+	// downLogLimiter keeps the loss of a large region from logging a line for each of its nodes, on every other node.
+	downLogLimiter *rate.Limiter
 
 	isFenced     atomic.Bool
 	handlerCount atomic.Int32
@@ -66,6 +72,7 @@ func NewTransport(options Options) (*Transport, error) {
 	}
 	transport := &Transport{
 		loops:             loops,
+		downLogLimiter:    rate.NewLimiter(rate.Every(downLogInterval), downLogBurstCount),
 		options:           applyDefaults(options),
 		origin:            time.Now(),
 		incarnation:       rand.Uint64() | 1,

@@ -12,6 +12,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 	// minDelay is the floor of repair.delay. It exceeds the heartbeat interval, so
 	// the nodes of one mass failure all fall silent before the first is marked down.
 	minDelay = 2 * time.Second
+	// A group that lacks two machines waits for repair.delay divided by urgentDelayDivisor, but for a reboot's minUrgentDelay.
+	urgentDelayDivisor = 5
+	minUrgentDelay     = time.Minute
 	// maxUpDelay caps the time for which a node must be responsive to be marked up.
 	maxUpDelay = 10 * time.Second
 
@@ -141,7 +145,38 @@ func (d *Detector) Observe(current *clustermap.Map, observation Observation) Ver
 		return Verdict{} // After a start of the controllers, the first heartbeats may not have arrived.
 	}
 	d.advanceTimers(current, observation, elapsed, isMassFailure, &verdict)
+	d.markUrgentNodes(current, &verdict)
 	return verdict
+}
+
+// markUrgentNodes marks the longest silent holder of each group down early, if the others cannot hold a durable stripe. Such
+// a group cannot demote, and its cold videos lack a part of their fault budget. The remaining silent holder keeps the whole delay.
+func (d *Detector) markUrgentNodes(current *clustermap.Map, verdict *Verdict) {
+	urgentDelay := max(d.downDelay/urgentDelayDivisor, minUrgentDelay)
+	getSilence := func(node clustermap.NodeIndex) time.Duration {
+		if silence := d.timers[node].silence; silence > urgentDelay && current.Nodes[node].State.IsServing() {
+			return silence
+		}
+		return 0
+	}
+	for index := range current.Nodes {
+		node := clustermap.NodeIndex(index)
+		isUrgentFor := func(group uint32) bool {
+			var present clustermap.SlotSet
+			for slot, holders := range current.Groups[group].Slots {
+				silence := getSilence(holders.Node)
+				if silence == 0 {
+					present = present.With(slot)
+				} else if cmp.Or(cmp.Compare(silence, getSilence(node)), cmp.Compare(node, holders.Node)) > 0 {
+					return false
+				}
+			}
+			return !current.IsStripeDurable(group, present)
+		}
+		if silence := getSilence(node); silence > 0 && silence <= d.downDelay && slices.ContainsFunc(current.GetNodeGroups(node), isUrgentFor) {
+			verdict.MarkDown = append(verdict.MarkDown, current.Nodes[node].Name)
+		}
+	}
 }
 
 func (d *Detector) advanceTimers(current *clustermap.Map, observation Observation, elapsed time.Duration, isMassFailure [clustermap.RegionCount]bool, verdict *Verdict) {

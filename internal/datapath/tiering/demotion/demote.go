@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -91,8 +92,14 @@ func (demoter *Demoter) demoteBatch(ctx context.Context, videos []*demotion, isF
 	}))
 }
 
+// getReachableSlots includes the holders that are only unresponsive. A demotion that needs them waits for them, because a
+// starved node is unresponsive several times a minute.
+func getReachableSlots(view peer.View, group uint32) clustermap.SlotSet {
+	return view.SelectSlots(group, view.GetAllSlots(group), health.Unresponsive, view.GetAllSlots(group).Count())
+}
+
 func canHoldStripe(view peer.View, group uint32) bool {
-	return view.HasGroup(group) && view.IsStripeDurable(group, view.GetResponsiveSlots(group, view.GetAllSlots(group)))
+	return view.HasGroup(group) && view.IsStripeDurable(group, getReachableSlots(view, group))
 }
 
 func describeUnreachableHolders(view peer.View, group uint32) error {

@@ -54,7 +54,7 @@ func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demot
 		GetSlots: func(index int) clustermap.SlotSet {
 			group := videos[index].id.GetGroup()
 			usable := view.GetResponsiveSlots(group, view.GetCandidateSlots(group)&^videos[index].excludedEncoders)
-			return chooseEncoders(view.Map, group, usable, view.GetStalledSlots(group, usable))
+			return chooseEncoders(view.Map, group, usable, view.GetStalledSlots(group, usable), view.GetSlowSlots(group, usable))
 		},
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.EncodeRequest {
 			request := &wire.EncodeRequest{IDs: ids, Assumed: make([]clustermap.SlotSet, len(targets)), RequiresReplica: requiresReplica}
@@ -123,11 +123,12 @@ func chooseSubstituteEncoder(clusterMap *clustermap.Map, id videoid.ID, replicas
 	return clustermap.SlotSet(0).With(slots[id.GetHash()%uint64(len(slots))])
 }
 
-// chooseEncoders returns the first usable slot of each region, and a stalled one only if it has no other.
-func chooseEncoders(clusterMap *clustermap.Map, group uint32, usable, stalled clustermap.SlotSet) (encoders clustermap.SlotSet) {
+// chooseEncoders returns the first usable slot of each region, and a stalled one only if it has no other. It skips a slow
+// one only for a primary, because the third candidate would have to fetch the replica from a slow node.
+func chooseEncoders(clusterMap *clustermap.Map, group uint32, usable, stalled, slow clustermap.SlotSet) (encoders clustermap.SlotSet) {
 	for region := range clustermap.RegionCount {
 		slots := usable & clusterMap.GetRegionSlots(group, region)
-		slots = cmp.Or(slots&^stalled, slots)
+		slots = cmp.Or(slots&clusterMap.GetPrimarySlots(group)&^stalled&^slow, slots&^stalled, slots)
 		encoders |= slots & -slots
 	}
 	return encoders

@@ -95,21 +95,27 @@ func (video *demotion) appendRelease(request *wire.ReleaseRequest, verified wire
 }
 
 // verifyStripes has the fragment holders read their fragments back. The first pass counts answers, so it may skip a
-// slow holder for one that lacks its fragment. The second waits for the skipped holders of such a stripe.
+// slow holder for one that lacks its fragment. The second waits for the skipped holders of such a stripe, and for the
+// unresponsive ones, which the first did not ask.
 func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid.ID) []peer.RecordLocations {
 	view, verified := coordinator.view, make([]clustermap.SlotSet, len(ids))
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.IsStripeDurable(ids[index].GetGroup(), verified[index]|acknowledged)
 	}
+	asked := make([]clustermap.SlotSet, len(ids))
 	getHolders := func(index int) clustermap.SlotSet {
 		group := ids[index].GetGroup()
-		return view.GetResponsiveSlots(group, view.GetAllSlots(group))
+		asked[index] = view.GetResponsiveSlots(group, view.GetAllSlots(group))
+		return asked[index]
 	}
 	locationsByVideo := peer.InspectRecordsUntilSufficient(ctx, view, ids, getHolders, isSufficient, true, replicate.GetBulkOptions())
 	skipped := make([]clustermap.SlotSet, len(ids))
 	for index, locations := range locationsByVideo {
-		if verified[index] = locations.Fragments; !isSufficient(index, 0, 0) && isSufficient(index, locations.Answered, 0) {
-			skipped[index] = getHolders(index) &^ locations.Answered
+		if verified[index] = locations.Fragments; isSufficient(index, 0, 0) {
+			continue
+		}
+		if skipped[index] = getReachableSlots(view, ids[index].GetGroup()) &^ locations.Answered; !isSufficient(index, locations.Answered, 0) {
+			skipped[index] &^= asked[index] // The first pass has waited for them.
 		}
 	}
 	getSkipped := func(index int) clustermap.SlotSet { return skipped[index] }

@@ -91,7 +91,7 @@ func (reporter *Reporter) flushReports() {
 	for next, entries := range reports {
 		reporter.reportLengths[next] = len(entries)
 		report := &wire.HeatReport{Entries: entries, IsFinal: next.isFinal}
-		peer.Notify(view, next.node, wire.ReportHeat, report, peer.Options{Timeout: reportTimeout})
+		peer.Notify(view, next.node, wire.ReportHeat, report, peer.Options{Timeout: reportTimeout, IsTimed: true})
 	}
 }
 
