@@ -72,6 +72,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [nginx runs in front of HAProxy](nginx-in-front-of-haproxy.md)
 - [Slow peers, timeouts and versions](slow-peers.md)
 - [One model of latency, and the client's use of it](latency-model.md)
+- [The nodes' use of the latency model](slow-peers.md)
 - [Wake-ups, connections and the cost of a call](wake-ups.md)
 
 ## Coding, placement and tiering

@@ -67,7 +67,7 @@ func (resolver *Resolver) tryAnswerOnLoop(origin peer.Origin, request *wire.Read
 		return response
 	}
 	view := resolver.Network.GetView()
-	if !view.HasGroup(request.Range.ID.GetGroup()) || !isOwner(view, request.Range.ID.GetGroup()) {
+	if !isOwner(view, request.Range.ID) {
 		return nil
 	}
 	resolver.addRoute(view, request, response, selectResolver(view, origin, request.Range.ID))
@@ -122,8 +122,8 @@ func (resolver *Resolver) addRoute(
 	})
 	if mustAnnounce {
 		announceResolver(view, view.GetRegionCandidates(id.GetGroup(), view.Region), wire.ResolverProposal{ID: id, Resolver: response.Target})
-	} else if _, slow := findEarlierCandidates(view, id.GetGroup()); isNewChoice && slow != 0 {
-		announceResolver(view, slow, wire.ResolverProposal{ID: id, Resolver: response.Target})
+	} else if _, skipped := findEarlierCandidates(view, id); isNewChoice && skipped != 0 {
+		announceResolver(view, skipped, wire.ResolverProposal{ID: id, Resolver: response.Target})
 	}
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.
 	response.IsStripeUnreachable = id.GetChunkCount() > 1 && isStripeUnreachable(view, id.GetGroup())

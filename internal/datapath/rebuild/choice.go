@@ -20,7 +20,7 @@ var proposalOptions = peer.Options{Timeout: RetentionPeriod, IsTimed: true}
 // choice is a candidate's record of the resolver of a cold video.
 //
 // A gateway hedges a late candidate, so all three candidates of a region must name the same resolver. Only the owner,
-// which is the first candidate that responds and is not slow, selects one. Gateways ask it first, so a video's first reader normally causes
+// which is the first responsive candidate that is not skipped as slow, selects one. Gateways ask it first, so a video's first reader normally causes
 // no call between candidates. Any other candidate asks the owner, and replaces it after a timeout.
 //
 // A candidate also announces the resolver, without waiting for an answer, but that of a small video only in a burst, or to a
@@ -50,28 +50,30 @@ func (state *choice) proposeResolver(view peer.View, node clustermap.NodeIndex) 
 	}
 }
 
-// findEarlierCandidates returns the responsive candidates of this region that precede this node, by whether they are slow.
-func findEarlierCandidates(view peer.View, group uint32) (timely, slow clustermap.SlotSet) {
+// findEarlierCandidates returns the responsive candidates of this region that precede this node. A slow one is skipped only for
+// a video of one chunk, because it may still name another resolver to a gateway that asks it first.
+func findEarlierCandidates(view peer.View, id videoid.ID) (asked, skipped clustermap.SlotSet) {
+	group := id.GetGroup()
 	for slot := range view.GetRegionCandidates(group, view.Region).All() {
 		switch candidate := view.GetNode(group, slot); {
 		case candidate == view.Self:
-			return timely, slow
+			return asked, skipped
 		case !view.IsResponsive(candidate):
-		case view.IsSlow(candidate):
-			slow = slow.With(slot)
+		case id.GetChunkCount() == 1 && view.IsSlow(candidate):
+			skipped = skipped.With(slot)
 		default:
-			timely = timely.With(slot)
+			asked = asked.With(slot)
 		}
 	}
-	return timely, slow
+	return asked, skipped
 }
 
-func isOwner(view peer.View, group uint32) bool {
-	if !view.HoldsSlotIn(group, view.GetRegionCandidates(group, view.Region)) {
+func isOwner(view peer.View, id videoid.ID) bool {
+	if group := id.GetGroup(); !view.HasGroup(group) || !view.HoldsSlotIn(group, view.GetRegionCandidates(group, view.Region)) {
 		return false
 	}
-	timely, _ := findEarlierCandidates(view, group)
-	return timely == 0
+	asked, _ := findEarlierCandidates(view, id)
+	return asked == 0
 }
 
 // findResolver returns the node that rebuilds a cold video for this region, or clustermap.NoNode if request needs none.
@@ -86,7 +88,8 @@ func (resolver *Resolver) findResolver(
 	}
 	deadline := computeOwnerDeadline(previous, request)
 	// A head lets the gateway fetch a first chunk itself, so only the rest of its view waits for the owner.
-	if !isOwner(view, id.GetGroup()) && request.WaitTime >= minOwnerTimeout && fetch.IsLocalStart(request) {
+	isOwnerLate := request.WaitTime >= minOwnerTimeout || view.GetSlowSlots(id.GetGroup(), view.GetOwnerSlot(id.GetGroup(), view.Region)) != 0
+	if !isOwner(view, id) && isOwnerLate && fetch.IsLocalStart(request) {
 		resolver.updateChoice(id, func(state *choice) { state.ownerDeadline = deadline.UnixNano() })
 		return clustermap.NoNode
 	}
@@ -111,8 +114,8 @@ func (resolver *Resolver) askOwner(
 	view peer.View, origin peer.Origin, id videoid.ID, deadline time.Time,
 ) clustermap.NodeIndex {
 	selected := selectResolver(view, origin, id)
-	timely, _ := findEarlierCandidates(view, id.GetGroup())
-	for slot := range timely.All() {
+	asked, _ := findEarlierCandidates(view, id)
+	for slot := range asked.All() {
 		candidate := view.GetNode(id.GetGroup(), slot)
 		// The call's own timeout would mark candidate as stalled.
 		ctx, cancel := context.WithTimeout(resolver.ctx, max(time.Until(deadline), minOwnerTimeout))

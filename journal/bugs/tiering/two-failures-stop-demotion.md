@@ -1,4 +1,4 @@
-# Open: two failed machines stop the demotion of their shared groups
+# Two failed machines stop the demotion of their shared groups
 
 **Found by** the analysis of [the cluster's limits](../../../docs/scaling.md#limits). The videos keep their replicas until a machine returns, or `repair.delay` ends.
 
@@ -20,4 +20,5 @@ A read also asked the surrogates of each unresponsive holder. The existing hando
 It was undone. The last row needs an inventory of the copies, and the third a handoff between surrogates. A read would also have to ask the surrogates of a holder that has returned but lacks its fragment, which changes every cold read.
 Without those, the attempt trades replicas that stay for at most `repair.delay`, 15 minutes by default, for a less durable video.
 
-**Test.** `TestDemotionContinuesWithTwoHoldersDown` is the expected failure.
+**Outcome.** It is a limit that the guarantees state, and `TestDemotionContinuesWithTwoHoldersDown` remains its expected failure. The controllers now mark one of the two machines down after a fifth of `repair.delay`,
+but not within a minute (`liveness.TestGroupThatLacksTwoMachinesLosesOneOfThemEarly`).
