@@ -194,7 +194,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A disk that returned kept the replicas of demoted videos](tiering/returned-disk-kept-demoted-replicas.md)
 - [The stored pins broke a rollback to 0.3.0](tiering/rollback-restores-ended-pin.md)
 - [A slot move or a running promotion undid an acknowledged `demote`](tiering/slot-move-undid-demotion.md)
-- [Open: two failed machines stop the demotion of their shared groups](tiering/two-failures-stop-demotion.md)
+- [Two failed machines stop the demotion of their shared groups](tiering/two-failures-stop-demotion.md)
 - [An upgrade let an earlier `demote` end a pin](tiering/upgrade-ended-later-pin.md)
 - [An upgrade replaces a pin by an earlier, shorter one](tiering/upgrade-restores-shorter-pin.md)
 - [Open: an upgrade undoes a `demote`](tiering/upgrade-undoes-demotion.md)

@@ -4,20 +4,30 @@ import "time"
 
 // The methods of this file serve a caller that has its own hedge rule, and also knows of sources without timing them.
 
+const (
+	// VerdictPeriod is how long a mean does not decay after a late verdict, unless a sample follows. The caller may have no other
+	// evidence, and would pay for the next with a hedge.
+	VerdictPeriod = 10 * time.Second
+	// lateVerdictFactor is the sample of a late verdict, in slow limits. At maxSampleWeight, one stays just below the limit.
+	lateVerdictFactor = 2.75
+)
+
 // RecordVerdict takes a request whose duration is no sample, such as a large transfer. Two late ones in a row make the source
 // slow if Model.SlowSampleWeight is at least a quarter.
 func (source *Source) RecordVerdict(isLate bool, now time.Duration) {
-	sample := source.model.GetTypicalLatency()
-	if isLate {
-		sample = maxSampleFactor * source.model.getSlowLimit()
+	if !isLate {
+		source.addSample(source.model.GetTypicalLatency(), now)
+		return
 	}
-	source.addSample(sample, now)
+	source.addSample(time.Duration(lateVerdictFactor*float64(source.model.getSlowLimit())), now)
+	source.own.sampledAt.setTime(now + VerdictPeriod)
 }
 
-// MarkSlow makes the source slow, but not its machine. Unlike RecordFailure, it is undone by timely responses.
-func (source *Source) MarkSlow(now time.Duration) {
+// MarkSlow makes the source slow, but not its machine. The mark decays after period. Unlike RecordFailure, it is undone by
+// timely responses.
+func (source *Source) MarkSlow(period, now time.Duration) {
 	source.own.meanNanoseconds.Store(int64(source.own.getMean(source.model, maxSampleFactor*source.model.getSlowLimit(), now)))
-	source.own.sampledAt.setTime(now)
+	source.own.sampledAt.setTime(now + period)
 }
 
 // MayBeSlow is false if GetSlowLatency is 0 at any time, which saves the caller a reading of its clock.

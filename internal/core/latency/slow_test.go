@@ -14,25 +14,25 @@ func TestTwoLateVerdictsMakeASourceSlowUntilTheyDecay(t *testing.T) {
 	source.RecordVerdict(false, now)
 	for index := range 1000 {
 		now += 10 * time.Millisecond
-		if source.RecordVerdict(index%20 == 0, now); source.MayBeSlow() {
-			t.Fatalf("index=%d: the source is slow, although only one verdict in 20 is late", index)
+		if source.RecordVerdict(index%10 == 0, now); source.MayBeSlow() {
+			t.Fatalf("index=%d: the source is slow, although only one verdict in 10 is late", index)
 		}
 	}
-	for _, isLate := range []bool{true, true, false} {
+	for _, isLate := range []bool{true, true, false, true} {
 		source.RecordVerdict(isLate, now)
 	}
-	if !source.MayBeSlow() || source.GetSlowLatency(now) == 0 {
-		t.Error("the source is not slow after two late verdicts")
+	if !source.MayBeSlow() || source.GetSlowLatency(now+VerdictPeriod) == 0 {
+		t.Error("the source is not slow for VerdictPeriod after its late verdicts")
 	}
-	if actual := source.GetSlowLatency(now + defaultHalfLife); actual != 0 {
-		t.Errorf("slowLatency=%v after one half-life, expected 0", actual)
+	if actual := source.GetSlowLatency(now + VerdictPeriod + defaultHalfLife); actual != 0 {
+		t.Errorf("slowLatency=%v after a further half-life, expected 0", actual)
 	}
 }
 
 func TestSamplesSpreadToTheMachineButAMarkDoesNot(t *testing.T) {
 	model, machine := newPeerModel(), new(Machine)
 	first, second := model.NewSource(machine, nil), model.NewSource(machine, nil)
-	if first.MarkSlow(0); first.GetSlowLatency(0) == 0 || second.GetSlowLatency(0) != 0 {
+	if first.MarkSlow(0, 0); first.GetSlowLatency(0) == 0 || second.GetSlowLatency(0) != 0 {
 		t.Errorf("after MarkSlow: first=%v second=%v, expected only the first to be slow", first.GetSlowLatency(0), second.GetSlowLatency(0))
 	}
 	for range 10 {

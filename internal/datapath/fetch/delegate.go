@@ -60,7 +60,7 @@ func (machine *Machine) getResolverHandlerTime() time.Duration {
 	case machine.isRangeRepeated(): // Its rebuild has usually ended.
 		return 0
 	}
-	return roundTrip * 3 / 2 // Nearly every batched rebuild ends within the margin of the ping that follows.
+	return roundTrip * 5 / 4 // The mean of a batched rebuild.
 }
 
 // listResolvers returns the node that a candidate has named, this region's candidates, and this node. Gateways that

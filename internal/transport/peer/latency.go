@@ -70,7 +70,7 @@ func (view View) RecordResponse(node clustermap.NodeIndex, isLate bool) {
 
 // RecordFailedRead makes node slow at once.
 func (view View) RecordFailedRead(node clustermap.NodeIndex) {
-	view.getPeer(node).source.MarkSlow(view.readClock())
+	view.getPeer(node).source.MarkSlow(latency.VerdictPeriod, view.readClock())
 }
 
 // RecordSlowReport takes a node that its region's summary lists as slow.
@@ -81,7 +81,7 @@ func (view View) RecordSlowReport(node clustermap.NodeIndex) {
 	if view.Nodes[node].Region != view.Region && view.Nodes[node].Cell != view.Nodes[view.Self].Cell { // No read calls it.
 		return
 	}
-	view.getPeer(node).source.MarkSlow(view.readClock())
+	view.getPeer(node).source.MarkSlow(0, view.readClock())
 }
 
 // GetSlowLatency returns the expected wait for node if reads should avoid it, and otherwise 0. It reads no clock for a healthy node.
