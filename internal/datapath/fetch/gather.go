@@ -157,6 +157,7 @@ func (machine *Machine) planGather() {
 	if chunkRange.Count > maxUrgentChunks && plan.requiredCount > machine.width {
 		// A local holder delays nothing until the remote shards can have arrived.
 		local, roundTrip := &plan.latencies[machine.region], plan.latencies[remoteRegions[0]].minimum
+		local.diskAllowance += max(roundTrip-local.limit, 0) // Otherwise overdueFactor would multiply that round trip.
 		local.limit, local.slowNodeLimit = max(local.limit, roundTrip), max(local.slowNodeLimit, roundTrip)
 	}
 }
