@@ -77,6 +77,7 @@ func TestResumableUploads(t *testing.T) {
 	c.runStep("a clip arrives over a link that drops, although its node is killed", checkClipOverDroppingLink)
 	c.runStep("a callback is signed, and repeated across a restart", checkCallbackAcrossRestart)
 	c.runStep("a termination erases an unfinished upload, and keeps a video", checkTermination)
+	c.runStep("a later call continues an upload, and verifies it", checkContinuation)
 	c.runStep("the command uploads a file", func(c cluster) {
 		path, content := filepath.Join(c.TempDir(), "clip"), generateContent(multiChunkBytes)
 		c.requireSuccess(os.WriteFile(path, content, 0o600))
@@ -176,7 +177,24 @@ func checkTermination(c cluster) {
 		"the logs lack the termination, or have the whole key")
 }
 
-// TestMeasureResumableUploads prints the figures of docs/performance.md.
+func checkContinuation(c cluster) {
+	content := generateContent(multiChunkBytes)
+	signedPath, _ := c.createResumableURL()
+	link, options := c.startLink("west-0", &droppingLink{dropBytes: clipDropBytes}), client.ResumableOptions{Location: c.beginUpload(signedPath, content)}
+	videos := c.newLinkClient(link)
+	_, err := videos.UploadResumable(c.Context(), bytes.NewReader(content[1:]), options)
+	c.expect(err != nil && strings.Contains(err.Error(), "other bytes"), "another size: err=%v", err)
+	uploaded, err := videos.UploadResumable(c.Context(), bytes.NewReader(content), options)
+	c.expect(err == nil && link.sentBytes.Load() < chunkBytes, "err=%v sentBytes=%d", err, link.sentBytes.Load())
+	c.verifyVideos([]video{{uploaded.ID, content}}, "east-0")
+	_, err = videos.UploadResumable(c.Context(), bytes.NewReader(generateContent(len(content))), options)
+	c.expect(errors.Is(err, client.ErrCorrupt), "other content: err=%v", err)
+	c.requireSuccess(videos.TerminateUpload(c.Context(), options.Location))
+	_, err = videos.UploadResumable(c.Context(), bytes.NewReader(content), options)
+	c.expect(errors.Is(err, client.ErrUploadGone) && !errors.Is(err, client.ErrDeleted), "after the termination: err=%v", err)
+}
+
+// TestMeasureResumableUploads prints the figures of docs/resumable-uploads.md.
 func TestMeasureResumableUploads(t *testing.T) {
 	if *resumableRunCount == 0 {
 		t.Skip("pass -resumable-runs")

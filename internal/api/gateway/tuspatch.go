@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -56,6 +57,7 @@ func (server *Server) appendToUpload(request *http.Request, address uploadAddres
 	if err != nil {
 		return response{header: header}, err
 	}
+	wasCompleted := state.VideoID != ""
 	current := &patch{server: server, address: address, writer: state.Writer, offset: offset, pieces: make(chan []byte, maxQueuedPieceCount)}
 	// What has arrived is stored even if the client has gone.
 	detachedCtx := context.WithoutCancel(request.Context())
@@ -64,6 +66,9 @@ func (server *Server) appendToUpload(request *http.Request, address uploadAddres
 	state, header, err = server.sendStep(detachedCtx, address, end)
 	for err == nil && state.IsCompleting && end.Offset == state.SizeBytes {
 		state, header, err = server.sendStep(request.Context(), address, end)
+	}
+	if id, parseErr := videoid.Parse(header.Get(httputil.VideoIDField)); parseErr == nil && err == nil && !wasCompleted {
+		server.recordUpload(id)
 	}
 	return response{status: http.StatusNoContent, header: header}, cmp.Or(bodyErr, err)
 }

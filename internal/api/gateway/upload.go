@@ -44,13 +44,17 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 	} else if err != nil {
 		return response{}, err
 	}
-	server.options.AccessLog.RecordAccess(http.MethodPost, &id, 0, 0)
-	server.metrics.uploadedBytes.Add(float64(id.GetSizeBytes()))
+	server.recordUpload(id)
 	result, err := newJSONResponse(http.StatusCreated, map[string]any{"id": id.String(), "size_bytes": id.GetSizeBytes()})
 	if err == nil {
 		result.header.Set("Location", videoPathPrefix+id.String())
 	}
 	return result, err
+}
+
+func (server *Server) recordUpload(id videoid.ID) {
+	server.options.AccessLog.RecordAccess(http.MethodPost, &id, 0, 0)
+	server.metrics.uploadedBytes.Add(float64(id.GetSizeBytes()))
 }
 
 // handleUploadHealth lets a client tell an upload that waits for the cluster from a hung node or a lost connection.

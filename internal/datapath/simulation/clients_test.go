@@ -47,13 +47,18 @@ func (cluster *cluster) uploadVideo(gateway *node, contentSeed uint64, sizeBytes
 	}); err != nil {
 		return nil, err
 	}
+	return cluster.acknowledgeUpload(gateway, id, content), nil
+}
+
+// acknowledgeUpload subjects a video to the checks of an acknowledged one.
+func (cluster *cluster) acknowledgeUpload(gateway *node, id videoid.ID, content []byte) (uploaded *video) {
 	cluster.withLock(func() {
 		uploaded = cluster.getVideoLocked(id)
 		uploaded.content, cluster.acknowledged = content, append(cluster.acknowledged, uploaded)
 		cluster.traceLocked(uploaded, "%s acknowledges the upload", gateway.name)
 		cluster.checkVideoLocked(uploaded)
 	})
-	return uploaded, nil
+	return uploaded
 }
 
 type chunkOutcome struct {

@@ -1,0 +1,3 @@
+package partialfile
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"
