@@ -78,7 +78,7 @@ func TestTusUpload(t *testing.T) {
 	expectStatus(t, fixture.patch(path, 0, strings.NewReader("012")), 204, "Upload-Offset: 3", tusVersionField)
 
 	broken := fixture.dialRaw(formatRequest("PATCH", path, tusVersionField, tusContentField, "Upload-Offset: 3", "Content-Length: 7") + "345")
-	if err := broken.conn.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
+	if err := broken.CloseWrite(); err != nil {
 		t.Fatal(err)
 	}
 	expectProblem(t, broken.readReply("PATCH"), 400, "truncated", "Upload-Offset: 6")

@@ -119,7 +119,7 @@ func (current *patch) readPieces(ctx context.Context, body io.Reader, remainingB
 			current.pieces <- bytes.Clone(buffer[:byteCount])
 		}
 		switch {
-		case err == io.EOF: //nolint:errorlint // Only a bare io.EOF is a complete body.
+		case err == io.EOF: // Only a bare io.EOF is a complete body.
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return newRequestError(http.StatusRequestTimeout, "timeout while reading the body: send HEAD, and continue at its offset")

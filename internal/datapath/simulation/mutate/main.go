@@ -55,12 +55,12 @@ func main() {
 func listAllGuards() []guard {
 	return slices.Concat(
 		listGuards(), listStoreGuards(), listRepairGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards(),
-		listIdentityGuards())
+		listIdentityGuards(), listResumableGuards())
 }
 
 // hasOwnTests holds for the packages that the simulation of the data path does not run.
 func (guard guard) hasOwnTests() bool {
-	return strings.HasPrefix(guard.path, storeDirectory) || guard.isInIndex()
+	return strings.HasPrefix(guard.path, storeDirectory) || strings.HasPrefix(guard.path, resumableDirectory) || guard.isInIndex()
 }
 
 // evaluateGuards evaluates the guards whose description contains options.filter in parallel, and prints the table.
