@@ -91,6 +91,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The cost of a demotion](demotion-cost.md)
 - [Batching releases, and keeping the idle timeout](batched-releases.md)
 - [Upload weights that follow free space](upload-weights.md)
+- [Growth without a hot new cell: moves against replica groups](growth.md)
 - [The cost of an upload and its demotion](write-cost.md)
 
 ## Storage and repair

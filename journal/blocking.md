@@ -70,7 +70,8 @@ in an isolated region or after a loss beyond the fault budget.
 | `spec/deletion/hiding` | One request with every fault; three without disconnections | 109,478; 113,311 | 17 | 1 s |
 
 The times are single runs on a busy machine. [The README](../spec/README.md#blocking-and-retention) has the commands and the assumptions.
-The first register models had 16 million states. Distinct ballots for three requests, and sorting the candidates, removed nine tenths. `-large` searches them without those reductions.
+The first register models had 16 million states. Distinct ballots for three requests, and sorting the candidates, removed nine tenths. `-large` searches them without those reductions, and three more:
+18.7 million states, and 3.8 million for three requests of `hiding` with every fault. One run of each found no violation.
 
 ### Counterexamples to the first design
 

@@ -26,3 +26,9 @@ Tokens rotate in two steps, because the operator decides when clients switch. A 
 the others lack. `read-url.keys` therefore has the current, the next and the previous key, and one command shifts them. Processes that are one rotation apart accept each other's URLs.
 
 The three new files are optional, so the credentials of release 0.4.0 still load.
+
+## The list token
+
+A backup or a scan needed the admin token. A token for `GET /v1/videos` alone runs neither `list` nor `export`, which also discover the admin URLs, list tombstones, verify videos and confirm that one is not deleted.
+The list token permits those five requests, none of which changes anything. The admin listener names its three in one list, so a new route needs the admin token by default.
+IDs are credentials, so every page of a listing has an audit line. A line for the first page alone would miss a caller that supplies its own cursor.
