@@ -86,10 +86,11 @@ func (flags *clusterFlags) newAddCommand() *cobra.Command {
 		Example: "  coralreel cluster add topology.toml\n  coralreel cluster add topology.toml --grow --yes",
 	}
 	command.Flags().BoolVar(&shouldGrow, "grow", false, "also add placement groups; implied if a cell is full")
+	shouldHold := command.Flags().Bool("hold", false, "move no data: the nodes are only gateways until enough are held to form a cell")
 	cell := command.Flags().Int("cell", 0, "add all the nodes to the existing cell `N`, as for a wider stripe")
 	return flags.newChangeCommand(command, func(arguments []string) (protocol.ChangeRequest, error) {
 		nodes, err := flags.findNewNodes(command, arguments[0])
-		request := protocol.ChangeRequest{Add: nodes, Grow: shouldGrow}
+		request := protocol.ChangeRequest{Add: nodes, Grow: shouldGrow, Hold: *shouldHold}
 		if command.Flags().Changed("cell") {
 			request.Cell = cell
 		}

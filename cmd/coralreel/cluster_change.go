@@ -94,6 +94,7 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 	if plan.AddedGroupCount > 0 {
 		fmt.Fprintf(&text, "  %d placement groups are added.\n", plan.AddedGroupCount)
 	}
+	printHoldChoice(&text, request, plan)
 	for _, cell := range slices.Sorted(maps.Keys(plan.MergedCells)) {
 		fmt.Fprintf(&text, "  Cell %d merges into cell %d for good, which needs the space for all its videos.\n", cell, plan.MergedCells[cell])
 	}
@@ -106,6 +107,22 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		printNodeChanges(&text, plan.Nodes)
 	}
 	return text.String()
+}
+
+// printHoldChoice compares an addition with the same one with or without --hold.
+func printHoldChoice(output io.Writer, request protocol.ChangeRequest, plan protocol.ChangePlan) {
+	hold := plan.Hold
+	if hold == nil {
+		if len(request.Add) > 0 && request.RebuildRegion == "" && request.Cell == nil && plan.MovedShare > 0 {
+			fmt.Fprintln(output, "  With --hold no data would move, and the nodes would store nothing until they form a cell.")
+		}
+		return
+	}
+	if hold.HeldNodeCount > 0 {
+		fmt.Fprintf(output, "  Held nodes: %d. They form a cell once every region has %d of them, on more than stripe.width machines.\n",
+			hold.HeldNodeCount, hold.MinCellSize)
+	}
+	fmt.Fprintf(output, "  Without --hold about %.1f%% of the stored data would move.\n", 100*hold.MovedShareWithoutHold)
 }
 
 func listUndrainedRemovals(plan protocol.ChangePlan) (names []string) {

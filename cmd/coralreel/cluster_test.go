@@ -49,6 +49,12 @@ func TestClusterCommandPlansThenApplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	run(exitSuccess, "new topology.toml' --admin-endpoint", withTarget("add", path, "--json")...)
+	run(exitSuccess, "With --hold no data would move", withTarget("add", path)...)
+	output = run(exitSuccess, "Held nodes: 1. They form a cell once every region has 12", withTarget("add", path, "--hold")...)
+	if !strings.Contains(output, "0 slots move now and 0 later") || strings.Contains(output, "Without --hold about 0.0%") {
+		t.Errorf("a held node gets slots, or another would get none:\n%s", output)
+	}
+	run(exitFailure, "cannot be combined", withTarget("add", path, "--hold", "--grow")...)
 	run(exitSuccess, "new -> joining", withTarget("add", path, "--yes")...)
 	run(exitFailure, "already in the cluster map", withTarget("rebuild-region", "east", path, "--yes")...)
 	run(exitSuccess, `"is_applied": true`, withTarget("pause-demotion", "--yes", "--json")...)

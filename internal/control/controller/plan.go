@@ -21,7 +21,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 	change.FreeBytes, change.IsSilent = round.freeBytes, round.findSilentNodes(current)
 	change.StoredBytes = round.storedBytes
 	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove)+len(change.Weights) > 0 ||
-		change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
+		change.RebuildRegion != "" || change.Grow || change.Hold || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
 	hasMemberChange := request.CountMemberChanges() > 0
 	switch {
@@ -68,14 +68,26 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		next = next.Clone()
 		next.Epoch, next.IsDemotionPaused = current.Epoch+1, *request.IsDemotionPaused
 	}
-	return next, summarizePlan(current, next, plan, join), nil
+	summary := summarizePlan(current, next, plan, join)
+	if request.Hold {
+		summary.Hold, err = summarizeHold(current, next, request, round)
+	}
+	return next, summary, err
+}
+
+func summarizeHold(current, next *clustermap.Map, request protocol.ChangeRequest, round *pollRound) (*protocol.HoldPlan, error) {
+	request.Hold = false
+	_, alternative, err := planChange(current, request, round)
+	summary := &protocol.HoldPlan{MovedShareWithoutHold: alternative.MovedShare}
+	summary.HeldNodeCount, summary.MinCellSize = placement.DescribeHeldCell(next)
+	return summary, err
 }
 
 // convertChange normalizes the spaces and the letter case of the names in request.
 func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
 	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow, MinGroupCount: request.MinGroupCount}
 	change.Cell, change.UploadWidth = request.Cell, request.Settings.GetStripeWidth()
-	change.AcceptsDataLoss = request.AcceptDataLoss
+	change.AcceptsDataLoss, change.Hold = request.AcceptDataLoss, request.Hold
 	nodeNames := listNodeNames(current)
 	for _, name := range request.Drain {
 		change.Drain = append(change.Drain, matchName(name, nodeNames))

@@ -56,6 +56,11 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 		case "POST /v1/cluster/changes":
 			serveJSON(w, request, func(ctx context.Context, change protocol.ChangeRequest) (protocol.ChangePlan, error) {
 				auditRequest(ctx, change, change.Apply)
+				if change.Hold { // A leader of release 0.6.0 would ignore it, and move slots.
+					if err := a.fetchControllersMap(ctx).RequireFormat(clustermap.FormatVersion4); err != nil {
+						return protocol.ChangePlan{}, &refusalError{status: http.StatusBadRequest, detail: "hold: " + err.Error()}
+					}
+				}
 				if change.Settings.HasLiveKeys() {
 					return a.submitSettings(ctx, change)
 				}

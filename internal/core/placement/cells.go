@@ -21,6 +21,9 @@ func getPreferredCellSize(width int) int { return max(16, 2*width-2) }
 // getSplitCellSize returns the size beyond which nodes are divided into more cells.
 func getSplitCellSize(width int) int { return getPreferredCellSize(width) * 3 / 2 }
 
+// getMinCellSize returns the nodes per region with which added nodes form a cell.
+func getMinCellSize(width int) int { return getSplitCellSize(width) / 2 }
+
 // groupsPerNode is the number of groups per node of one region. At width 9 a
 // node of mean weight holds 108 slots, so one slot is under 1% of its share.
 const groupsPerNode = 12
@@ -46,12 +49,16 @@ func countCells(m *clustermap.Map) int {
 // because they overflow the existing cells, or because they are to fill with new groups. Spread over
 // many cells, they would be too few in each to hold its new groups, and old slots would move.
 func needsNewCells(m *clustermap.Map, added regionNodes, cellCount int, shouldGrow bool) bool {
-	for _, nodes := range added {
-		if len(nodes) < getSplitCellSize(m.UploadWidth)/2 || countMachines(m, nodes) <= m.UploadWidth {
+	return canFormCell(m, added) && (shouldGrow || countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.UploadWidth))
+}
+
+func canFormCell(m *clustermap.Map, members regionNodes) bool {
+	for _, nodes := range members {
+		if len(nodes) < getMinCellSize(m.UploadWidth) || countMachines(m, nodes) <= m.UploadWidth {
 			return false
 		}
 	}
-	return shouldGrow || countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.UploadWidth)
+	return true
 }
 
 func countStayingNodes(m *clustermap.Map) int {

@@ -38,6 +38,10 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	// Slots never move between cells, so nodes that a full cell excludes can only fill with new groups.
 	var hasFullCell bool
 	switch {
+	case change.Hold:
+		if hasFullCell, err = holdNodes(current, next, added, change); err != nil {
+			return noRegion, err
+		}
 	case change.Cell != nil:
 		if err := joinCell(current, next, *change.Cell); err != nil {
 			return noRegion, err

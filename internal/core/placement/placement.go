@@ -50,6 +50,8 @@ type Change struct {
 	Add []NodeSpec
 	// Cell, if set, is the existing cell that the nodes of Add join.
 	Cell *int
+	// Hold keeps the nodes of Add out of the existing cells, until they and earlier held nodes can form one.
+	Hold bool
 	// Drain moves the slots of serving nodes away. Remove is final, and leaves
 	// any remaining slots to repair. MarkUp cancels the drain of a serving
 	// node; one that was marked down while draining goes on draining.

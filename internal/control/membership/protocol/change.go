@@ -35,6 +35,8 @@ type ChangeRequest struct {
 	MemberChange
 	// Cell is the existing cell that the nodes of Add join. By default the planner chooses.
 	Cell *int `json:"cell,omitempty"`
+	// Hold gives the nodes of Add no slots until they and earlier held nodes can form a cell.
+	Hold bool `json:"hold,omitempty"`
 	// Neither SetURLs nor Settings can be combined with another change.
 	SetURLs  []NodeURLs `json:"set_urls,omitempty"`
 	Settings Settings   `json:"settings,omitempty"`
@@ -82,6 +84,8 @@ type ChangePlan struct {
 	// the share of the stored data that moves, if groups are equal in size.
 	MovedShare float64      `json:"moved_share"`
 	Nodes      []NodeChange `json:"nodes"`
+	// Hold is set for a request with Hold.
+	Hold *HoldPlan `json:"hold,omitempty"`
 	// ChangedURLs are the new URLs of the nodes that SetURLs changes.
 	ChangedURLs     []NodeURLs      `json:"changed_urls,omitempty"`
 	ChangedSettings []SettingChange `json:"changed_settings,omitempty"`
@@ -119,4 +123,14 @@ type ChangeReply struct {
 	Plan    ChangePlan `json:"plan"`
 	Refusal Refusal    `json:"refusal,omitempty"`
 	Detail  string     `json:"detail,omitempty"`
+}
+
+// HoldPlan is the part of a ChangePlan that describes held nodes.
+type HoldPlan struct {
+	// HeldNodeCount includes those of earlier changes. It is 0 if they all form a cell now.
+	HeldNodeCount int `json:"held_node_count"`
+	// MinCellSize is the number of nodes per region with which they form one.
+	MinCellSize int `json:"min_cell_size"`
+	// MovedShareWithoutHold is the ChangePlan.MovedShare of the same request without Hold.
+	MovedShareWithoutHold float64 `json:"moved_share_without_hold"`
 }
