@@ -742,6 +742,7 @@ paths:
                 removed_node_count: {type: integer, description: "The number of removed nodes that the map must have, or the answer is 409"}
                 accept_data_loss: {type: boolean, description: Skips the proof that every video is readable without the removed nodes}
                 grow: {type: boolean}
+                hold: {type: boolean, description: The added nodes get no slots until they and earlier held nodes can form a cell}
                 min_group_count: {type: integer, minimum: 0, maximum: 65536, description: "Adds groups that take no uploads, as an import does"}
                 is_demotion_paused: {type: boolean}
                 settings:
@@ -1002,6 +1003,7 @@ components:
         hot_replica_bytes: *count
         fragments: *count
         fragment_bytes: *count
+        fragment_growth_bytes_per_second: {type: integer, description: 'The net growth over the last day, without repairs and moves. It is 0 in about the first hour of a process'}
         striped_video_bytes: *count
         unready_groups: *count
         repair_queue_records: *count
@@ -1054,6 +1056,7 @@ components:
         blocked_groups: {type: integer, description: Groups that cannot serve until enough candidates confirm their tombstones}
         unassessed_groups: {type: integer, description: "Groups with too few reachable candidates to count their videos, or with records that could not be compared"}
         recommended_stripe_width: *count
+        days_until_full: {type: number, description: "The time until the capacity tier of a region is full at its recent growth. It is absent without growth"}
         storage_ratio: {type: number, description: "Bytes allocated to records, unreclaimed ones included, per byte of video. It leaves out the index"}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
@@ -1208,6 +1211,9 @@ components:
         deferred_move_count: *count
         added_group_count: *count
         moved_share: {type: number}
+        hold:
+          type: object
+          properties: {held_node_count: *count, min_cell_size: *count, moved_share_without_hold: {type: number}}
         changed_settings:
           type: array
           description: An empty value means that the cluster map has none

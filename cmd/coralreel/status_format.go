@@ -36,6 +36,10 @@ func formatStatus(current admin.Status) string {
 		formatInteger(current.HotVideos), formatInteger(current.CommittedVideos), formatInteger(current.DeletedVideos))
 	fmt.Fprintf(table, "Storage\t%s without the index, %.2f bytes per byte of video\n",
 		formatSize(current.Totals.FastBytes+current.Totals.CapacityBytes), current.StorageRatio)
+	if dayCount := current.DaysUntilFull; dayCount != nil {
+		fmt.Fprintf(table, "Days until full\t%.1f, as the fragments grow by %s a day\n", *dayCount,
+			formatSize(max(0, current.Totals.FragmentGrowthBytesPerSecond)*int64(24*time.Hour/time.Second)))
+	}
 	if width := current.RecommendedStripeWidth; width > current.StripeWidth {
 		fmt.Fprintf(table, "Stripe width\t%d; 'coralreel cluster set stripe.width=%d' would save %.0f%% of new stripes' bytes\n",
 			current.StripeWidth, width, 100-100*clustermap.ComputeCodeRatio(width)/clustermap.ComputeCodeRatio(current.StripeWidth))

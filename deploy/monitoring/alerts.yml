@@ -150,6 +150,13 @@ groups:
         annotations:
           summary: A certificate has expired, or would fail a restart; 'coralreel status' names it.
           first_step: "Restart no process. Renew and reload (docs/runbooks.md#certificates) it."
+      - alert: CoralreelClusterFullSoon
+        expr: min(coralreel_cluster_days_until_full) < 30
+        for: 3h
+        labels: { severity: warning }
+        annotations:
+          summary: At the growth of the last day, a region's capacity disks are full in {{ $value | humanize }} days.
+          first_step: "Add nodes to every region (docs/runbooks.md#growth)."
       - alert: CoralreelDiskNearlyFull
         expr: 1 - coralreel_disk_available_bytes / coralreel_disk_limit_bytes > 0.9
         for: 15m

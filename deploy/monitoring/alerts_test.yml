@@ -108,6 +108,7 @@ tests:
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="ca"}', values: 3000000x400 }
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="public"}', values: 1000000x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
+      - { series: 'coralreel_cluster_days_until_full{instance="a"}', values: 29x400 }
       - { series: 'coralreel_disk_available_bytes{instance="a", class="fast"}', values: 5x400 }
       - { series: 'coralreel_disk_limit_bytes{instance="a", class="fast"}', values: 100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="2xx"}', values: 0+100x400 }
@@ -121,6 +122,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="CoralreelCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CoralreelCertificateInvalid"}', value: 1 }
+          - { labels: '{alertname="CoralreelClusterFullSoon"}', value: 1 }
           - { labels: '{alertname="CoralreelControllerDiskFault"}', value: 1 }
           - { labels: '{alertname="CoralreelControllerOutsideQuorum"}', value: 1 }
           - { labels: '{alertname="CoralreelCorruptRecords"}', value: 1 }

@@ -193,6 +193,7 @@ func (process *process) run(ctx context.Context) (err error) {
 	background.Go(func() { process.limitMemory(dataPathCtx, gate, indexes.estimateBytes) })
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() { neighbors.Run(dataPathCtx) })
+	background.Go(func() { status.RunGrowthSampler(dataPathCtx, dataPath, process.metrics) })
 	background.Go(func() {
 		process.scheduling.Run(dataPathCtx, func(err error) { process.logger.Warn("cannot measure the scheduling delay", "error", err) })
 	})

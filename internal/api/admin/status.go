@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -71,6 +73,7 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 	for _, region := range current.Regions {
 		unreachableCount += region.Nodes - region.ReachableNodes
 	}
+	daysUntilFull := cmp.Or(current.DaysUntilFull, new(math.Inf(1)))
 	convertFlag := map[bool]float64{true: 1}
 	registry := prometheus.NewRegistry()
 	for _, gauge := range []struct {
@@ -89,6 +92,7 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 		{"unreachable_nodes", "Nodes of the map that did not answer.", float64(unreachableCount)},
 		{"moving_slots", "Slots with a move in progress, or waiting for the first start of an added node.", float64(current.MovingSlots)},
 		{"storage_ratio", "Bytes allocated to records per byte of video.", current.StorageRatio},
+		{"days_until_full", "Days until the capacity tier of a region is full at the growth of the last day, or +Inf without growth.", *daysUntilFull},
 		{"demotion_paused", "1 while an operator has paused demotion.", convertFlag[current.IsDemotionPaused]},
 		{"unreachable_controllers", "Controllers that did not answer.", float64(len(current.ControlPlane.Controllers) - current.ControlPlane.ReachableCount)},
 		{"controller_quorum", "1 if the controllers accept membership changes.", convertFlag[current.ControlPlane.HasQuorum]},

@@ -109,6 +109,7 @@ export interface Status {
   unreadable_videos: number;
   unassessed_groups: number;
   storage_ratio: number;
+  days_until_full?: number;
   totals: Report;
   regions: RegionStatus[];
   nodes: NodeStatus[];

@@ -39,6 +39,8 @@ type Report struct {
 	HotReplicaBytes int64 `json:"hot_replica_bytes"` // Of videos without a committed stripe.
 	Fragments       int64 `json:"fragments"`
 	FragmentBytes   int64 `json:"fragment_bytes"`
+	// FragmentGrowthBytesPerSecond leaves out repairs and moves. It is 0 in about the first hour of a process.
+	FragmentGrowthBytesPerSecond int64 `json:"fragment_growth_bytes_per_second"`
 	// StripedVideoBytes is the estimated share of their videos' bytes that the fragments stand for.
 	StripedVideoBytes int64 `json:"striped_video_bytes"`
 
@@ -90,6 +92,7 @@ type nodeReport struct {
 // getMetricFields returns the fields that copy a metric, by the metric's name.
 func (report *Report) getMetricFields() map[string]*int64 {
 	return map[string]*int64{
+		growthMetricName:                          &report.FragmentGrowthBytesPerSecond,
 		"coralreel_unready_groups":                &report.UnreadyGroups,
 		"coralreel_repair_queue_records":          &report.RepairQueue,
 		"coralreel_repair_remaining_seconds":      &report.RepairRemainingSeconds,

@@ -56,6 +56,8 @@ type Cluster struct {
 	// StorageRatio is the bytes allocated to records per byte of video, with the latter derived from
 	// the records. It leaves out the index.
 	StorageRatio float64 `json:"storage_ratio"`
+	// DaysUntilFull is the time until the capacity tier of a region is full at its recent growth. It is nil without growth.
+	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
 	// RecommendedStripeWidth exceeds StripeWidth if the machines suit a wider stripe.
 	RecommendedStripeWidth int `json:"recommended_stripe_width"`
 
@@ -146,6 +148,7 @@ func summarizeSurvey(surveyed survey) Cluster {
 	cluster.machinePartition = partitionMachines(view.Map)
 	cluster.Cells = summarizeCells(view.Map, members, reports)
 	cluster.StorageRatio = computeStorageRatio(cluster.Totals)
+	cluster.DaysUntilFull = computeDaysUntilFull(cluster.Regions)
 	cluster.RecommendedStripeWidth = placement.RecommendWidth(view.Map)
 	cluster.IsFaultBudgetWhole = cluster.hasWholeFaultBudget()
 	return cluster

@@ -123,6 +123,7 @@ function renderStorage(status, isPartial) {
       ["Hot", formatCount(status.hot_videos)],
       ["Cold or promoted", formatCount(status.committed_videos)],
       ["Deleted", formatCount(status.deleted_videos)],
+      ["Days until full", status.days_until_full === undefined ? "–" : formatNumber(Math.floor(status.days_until_full))],
       ...listCellFacts(status),
     ]),
   );
