@@ -168,6 +168,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [An independent check of the rewritten data path](independent-check-of-rewrite.md)
 - [An independent check of disk identity and joining](independent-check-of-identity.md)
 - [An independent check of heads, play URLs, hedges and repair](independent-check-of-heads-and-play-urls.md)
+- [An independent check of public certificates, the player, wide heads and summaries](independent-check-of-direct-delivery.md)
 - [An independent check of the fence, replaced disks and repair](independent-check-of-fence-and-repair.md)
 
 ## Runs
