@@ -19,9 +19,9 @@ const (
 	minBusyBytes = 1e6
 )
 
-func (c *cluster) chooseNode() string {
+func (c *cluster) chooseNode(region string) string {
 	c.faultCount++
-	return "west-" + strconv.Itoa(c.faultCount%c.nodesPerRegion)
+	return region + "-" + strconv.Itoa(c.faultCount%c.nodesPerRegion)
 }
 
 func (c *cluster) listRegionNames(region string) (names []string) {
@@ -32,7 +32,7 @@ func (c *cluster) listRegionNames(region string) (names []string) {
 }
 
 func measureFailedDisk(ctx context.Context, c *cluster) (table, error) {
-	name := c.chooseNode()
+	name := c.chooseNode("west")
 	return c.measureRepair(ctx, []string{name}, func() error {
 		return c.runDev(ctx, "disk", "dead", name, "--class", "capacity-2")
 	})
@@ -43,20 +43,21 @@ func (c *cluster) measureReplacedNodes(ctx context.Context, names []string) (tab
 }
 
 func measureReplacement(ctx context.Context, c *cluster) (table, error) {
-	return c.measureReplacedNodes(ctx, []string{c.chooseNode()})
+	return c.measureReplacedNodes(ctx, []string{c.chooseNode("west")})
 }
 
 func measureLostRegion(ctx context.Context, c *cluster) (table, error) {
 	return c.measureReplacedNodes(ctx, c.listRegionNames("west"))
 }
 
-// measureLostMachine moves the slots of a machine to the rest of its region. The machine stays down.
+// measureLostMachine moves the slots of a machine to the rest of its region. The machine stays down, in a region
+// that no other scenario repairs.
 func measureLostMachine(ctx context.Context, c *cluster) (table, error) {
-	name := c.chooseNode()
+	name := c.chooseNode("central")
 	if err := c.runCLI(ctx, "cluster", "set", "repair.delay=2s", "--yes"); err != nil {
 		return nil, err
 	}
-	receivers := slices.DeleteFunc(c.listRegionNames("west"), func(other string) bool { return other == name })
+	receivers := slices.DeleteFunc(c.listRegionNames("central"), func(other string) bool { return other == name })
 	rows, err := c.measureRepair(ctx, receivers, func() error { return c.wipeNodes(ctx, []string{name}) })
 	return rows, errors.Join(err, c.runCLI(ctx, "cluster", "unset", "repair.delay", "--yes"))
 }

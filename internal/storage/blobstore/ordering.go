@@ -26,7 +26,7 @@ const (
 	// maxVisitStepCount makes the buckets take turns. So the oldest segments empty first, and leave contiguous free space.
 	maxVisitStepCount = 16
 	// After each step, ordering pauses for a multiple of the time of that step and its erasures.
-	idleOrderingPauseFactor, viewedOrderingPauseFactor = 1, 9
+	idleOrderingPauseFactor, busyOrderingPauseFactor = 1, 9
 )
 
 type bucketAddress struct {
@@ -52,6 +52,7 @@ type logOrdering struct {
 	buckets        map[bucketAddress]bucketProgress
 	pendingBuckets []bucketAddress    // of this pass
 	pendingSteps   [][]storedFragment // of the last survey
+	busyTime       time.Duration      // sumBusyTimes after the last step
 	hasBacklog     bool               // A survey of this pass has found over maxVisitStepCount steps.
 }
 
@@ -70,16 +71,26 @@ func (store *DiskStore) orderLogIfDue(volume *volume) error {
 	if !volume.isOrderingDue() {
 		return nil
 	}
-	startedAt, pause := time.Now(), orderingPassInterval
+	ordering, startedAt, pause := &volume.ordering, time.Now(), orderingPassInterval
+	isBusy := volume.sumBusyTimes() > ordering.busyTime || volume.diskQueue.ExpectsViews()
 	hasWork, err := store.runOrderingStep(volume)
 	if hasWork {
-		if pause = idleOrderingPauseFactor * time.Since(startedAt); volume.diskQueue.ExpectsViews() {
-			pause = viewedOrderingPauseFactor * time.Since(startedAt)
+		if pause = idleOrderingPauseFactor * time.Since(startedAt); isBusy {
+			pause = busyOrderingPauseFactor * time.Since(startedAt)
 		}
 		defer volume.maintenance.requestRun(pause)
 	}
-	volume.ordering.dueAt.Store(new(time.Now().Add(pause)))
+	ordering.busyTime = volume.sumBusyTimes()
+	ordering.dueAt.Store(new(time.Now().Add(pause)))
 	return err
+}
+
+// sumBusyTimes grows with each request that passes the disk's queue.
+func (volume *volume) sumBusyTimes() (total time.Duration) {
+	for _, busyTime := range volume.diskQueue.GetBusyTimes() {
+		total += busyTime
+	}
+	return total
 }
 
 // runOrderingStep starts a pass, surveys a bucket or moves fragments. It reports whether a further step has work.

@@ -275,20 +275,57 @@ func TestOrderingContinuesAfterFullDisk(t *testing.T) {
 }
 
 func TestOnlyHardDiskOrdersItsLogInTheBackground(t *testing.T) {
-	for latency, expectedRunCount := range map[time.Duration]int{hardDiskLatency: 1, flashLatency: 8} {
-		runOnTimedDisk(t, latency, func(t *testing.T, timed *timedHarness) {
-			records := newBucketFragments(1, 8, 2*smallOrderedBytes)
-			putReversed(timed.harness, records)
-			timed.callers.Go(timed.RunProbes)
-			for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
-				storetest.ExpectRecords(t, timed, records...)
-				timed.expectSuccess(timed.readFragment(diskqueue.ClassStart))
+	for isHardDisk, expectedRunCount := range map[bool]int{true: 1, false: 8} {
+		synctest.Test(t, func(t *testing.T) {
+			harness := newMemoryHarness(t)
+			records := newBucketFragments(1, 8, smallOrderedBytes)
+			putReversed(harness, records)
+			time.Sleep(10 * time.Minute) // The volume has no further maintenance.
+			if isHardDisk {
+				harness.AssumeHardDisks()
 			}
-			actualRunCount := timed.CountRuns(storetest.ListKeys(records))
-			timed.expectSuccess(timed.Close())
-			if actualRunCount != expectedRunCount {
-				t.Errorf("latency=%s actualRunCount=%d expectedRunCount=%d", latency, actualRunCount, expectedRunCount)
+			var probes sync.WaitGroup
+			probes.Go(harness.RunProbes)
+			time.Sleep(time.Minute)
+			actualRunCount := harness.CountRuns(storetest.ListKeys(records))
+			harness.expectSuccess(harness.Close())
+			if probes.Wait(); actualRunCount != expectedRunCount {
+				t.Errorf("isHardDisk=%t actualRunCount=%d expectedRunCount=%d", isHardDisk, actualRunCount, expectedRunCount)
 			}
 		})
 	}
+}
+
+// The test calls the steps itself, because a wait for the mutex of the maintenance would stop the simulated time.
+func TestOrderingLeavesBusyDiskToRepair(t *testing.T) {
+	runOnTimedDisk(t, hardDiskLatency, func(t *testing.T, timed *timedHarness) {
+		timed.StopMaintenance()
+		time.Sleep(2 * time.Minute) // The disk no longer expects views.
+		var buckets [][]blobstore.Record
+		for group := range uint32(8) {
+			buckets = append(buckets, newBucketFragments(group+1, 4, 2*smallOrderedBytes))
+		}
+		putReversed(timed.harness, slices.Concat(buckets...))
+		var isDone atomic.Bool
+		defer isDone.Store(true)
+		timed.callers.Go(func() {
+			for ; !isDone.Load(); time.Sleep(hardDiskLatency) {
+				if err := timed.OrderLogsIfDue(); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+		readUntilOrdered := func(bucket []blobstore.Record) (readTime time.Duration) {
+			for ; timed.CountRuns(storetest.ListKeys(bucket)) > 1 && readTime < time.Minute; readTime += hardDiskLatency {
+				timed.expectSuccess(timed.readFragment(diskqueue.ClassRepair))
+			}
+			return readTime
+		}
+		readUntilOrdered(buckets[0])
+		startedAt := time.Now()
+		readTime := readUntilOrdered(buckets[len(buckets)-1])
+		if elapsed := time.Since(startedAt); readTime < elapsed*85/100 || readTime >= time.Minute {
+			t.Errorf("readTime=%s elapsed=%s, expected 85%% of the time for reads, and an end within a minute", readTime, elapsed)
+		}
+	})
 }

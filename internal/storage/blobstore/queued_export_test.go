@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"errors"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
@@ -19,6 +20,14 @@ func (store *DiskStore) OrderLogs() error {
 		}
 	}
 	return nil
+}
+
+// OrderLogsIfDue runs the step of each volume that maintenance would run. Maintenance must be stopped.
+func (store *DiskStore) OrderLogsIfDue() (err error) {
+	for _, volume := range store.volumes.Load().volumes {
+		err = errors.Join(err, store.orderLogIfDue(volume))
+	}
+	return err
 }
 
 // CountRuns returns the seeks with which a repair would read the fragments of keys, in that order.
