@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/retrybudget"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
@@ -56,6 +57,10 @@ type Options struct {
 	// DeletesS3Videos lets Delete remove the videos of the S3 gateway with a
 	// delete or admin token. Objects that need them become unreadable.
 	DeletesS3Videos bool
+	// IsBatch marks every read as part of a scan, such as an export. Nodes give
+	// it only their spare capacity, count no view, and cache nothing for it. While
+	// they refuse viewers, they refuse its new reads too.
+	IsBatch bool
 
 	// MaxAttempts limits consecutive failed attempts of an operation. Default 8.
 	MaxAttempts int
@@ -86,7 +91,7 @@ type Client struct {
 	routes         videoRoutes
 	knownEndpoints knownEndpoints
 	createdAt      time.Time
-	retries        retryBudget
+	retries        retrybudget.Budget
 	adminEndpoints *endpointSet          // nil unless configured
 	ownedTransport *replaceableTransport // nil if Options.Transport was set
 	chunkBuffers   sync.Pool             // of *chunkBuffer

@@ -42,7 +42,7 @@ func (c *Client) newFailover(set *endpointSet) (*failover, error) {
 	if len(set.endpoints) == 0 {
 		return nil, errNoEndpoint
 	}
-	c.retries.countOperation()
+	c.retries.CountOperation()
 	return &failover{client: c, set: *set, index: set.Select(latency.NoIndex, c.getElapsed())}, nil
 }
 
@@ -133,7 +133,7 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		f.retryAfterCount++
 		f.refusedBy = f.getEndpoint()
 		if f.hasUnchargedRetry {
-			f.client.retries.reserveRetry(time.Now())
+			f.client.retries.ReserveRetry(time.Now())
 		}
 	}
 	if f.failureCount++; f.failureCount >= f.client.options.MaxAttempts {
@@ -141,10 +141,10 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	}
 	var budgetDelay time.Duration
 	// A node that alone refuses must not exhaust the budget, however many operations it had accepted.
-	f.hasUnchargedRetry = retryAfter > 0 && f.retryAfterCount == 1 && f.client.retries.hasRoom(time.Now())
+	f.hasUnchargedRetry = retryAfter > 0 && f.retryAfterCount == 1 && f.client.retries.HasRoom(time.Now())
 	if retryAfter > 0 && !f.hasUnchargedRetry {
 		var isReserved bool
-		budgetDelay, isReserved = f.client.retries.reserveRetry(time.Now())
+		budgetDelay, isReserved = f.client.retries.ReserveRetry(time.Now())
 		if !isReserved {
 			return f.wrapExhausted(fmt.Errorf("the client's retry budget is exhausted: %w", failure))
 		}

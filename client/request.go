@@ -133,6 +133,9 @@ func (a *attempt) sendRequest(r request) error {
 	}
 	httpRequest.ContentLength = r.bodyBytes
 	maps.Copy(httpRequest.Header, r.header)
+	if a.client.options.IsBatch && (r.method == http.MethodGet || r.method == http.MethodHead) {
+		httpRequest.Header.Set(httputil.PriorityField, httputil.BatchPriority)
+	}
 	if r.isDuplicate {
 		httpRequest.Header.Set(httputil.HedgedReadField, "1")
 	}

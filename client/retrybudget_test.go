@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/retrybudget"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -34,8 +35,8 @@ func TestRefusedOperationsShareOneRetryBudget(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			operations.Wait()
-			earnedCount := testCase.operationCount/operationsPerRetry + int(time.Since(startedAt)/retryInterval) + 1 // Both round down.
-			maxRequestCount := testCase.operationCount + retryBurstCount + earnedCount
+			earnedCount := testCase.operationCount/retrybudget.OperationsPerRetry + int(time.Since(startedAt)/retrybudget.Interval) + 1 // Both round down.
+			maxRequestCount := testCase.operationCount + retrybudget.BurstCount + earnedCount
 			if requestCount := len(log.times); requestCount < testCase.minRequestCount || requestCount > maxRequestCount {
 				t.Errorf("testCase=%+v requestCount=%d", testCase, requestCount)
 			}

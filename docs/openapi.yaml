@@ -81,6 +81,7 @@ paths:
         - {name: If-Match, in: header, schema: {type: string}}
         - {name: If-None-Match, in: header, schema: {type: string}}
         - {name: X-Request-Id, in: header, description: "Like traceparent, it adds Server-Timing and makes the response private", schema: {type: string}}
+        - {name: Priority, in: header, description: "With u=7 the read gets only spare capacity, adds no heat, and fills no cache", schema: {type: string}, example: u=7}
         - {name: Empty-Refusal, in: header, description: A 503 with Refusal-Cause then has no body, schema: {type: string}}
       responses:
         "200":

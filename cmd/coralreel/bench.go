@@ -69,6 +69,7 @@ not steady, or if a transient workload misses a limit. Any other missed limit is
 	flagSet.DurationVar(&flags.workload.OverloadLength, "overload-length", 0, "time for which the overload workload sends --rate (default 1m)")
 	flagSet.BoolVar(&flags.workload.HasRetries, "retries", false,
 		"act like players: time out after 2s, open a connection when none is idle, and retry three times")
+	flagSet.BoolVar(&flags.workload.HasRetryBudget, "retry-budget", false, "with --retries, limit them by the Go client's budget")
 	flagSet.Float64Var(&flags.workload.Viral.Rate, "viral-rate", 0,
 		"final reads per second of viral videos, on top of the workload (default --rate for the viral and ramp workloads)")
 	flagSet.IntVar(&flags.workload.Viral.VideoCount, "viral-videos", 1, "number of videos that share --viral-rate")

@@ -17,6 +17,8 @@ type clientFlags struct {
 	isJSON bool
 	// deletesS3Videos is the flag --force-s3 of delete.
 	deletesS3Videos bool
+	// isBatch is set by export.
+	isBatch bool
 }
 
 // videoFile is the JSON output for an uploaded or downloaded video.
@@ -42,6 +44,7 @@ func (flags *clientFlags) newClient(needsToken bool) (*client.Client, error) {
 	}
 	return client.New(client.Options{
 		Endpoints: resolved.Endpoints, AdminEndpoints: resolved.AdminEndpoints, Token: resolved.Token, DeletesS3Videos: flags.deletesS3Videos,
+		IsBatch: flags.isBatch,
 	})
 }
 

@@ -52,6 +52,7 @@ fails if an S3 video is collected before it is copied. Part 0 has all S3 videos.
   coralreel export /backup/part-3 --part 3/16`,
 	}
 	flags := addArchiveFlags(command, defaultBatchConcurrency)
+	flags.isBatch = true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.newClient(true)
 		if err != nil {

@@ -63,6 +63,9 @@ func getTransferClass(isCached bool) workclass.Class {
 func (read *videoRead) paceTransfer(ctx context.Context, remaining byteRange) {
 	if read.servedBytes >= read.pacedBytes {
 		class := getTransferClass(!read.hasMissed)
+		if read.request.IsBatch {
+			class = workclass.Batch
+		}
 		read.pacedBytes = read.servedBytes + read.server.options.Gate.PaceRead(ctx, class, remaining.end-remaining.start)
 	}
 }
@@ -70,6 +73,9 @@ func (read *videoRead) paceTransfer(ctx context.Context, remaining byteRange) {
 // admitView reports whether the cores have room for a view that starts with part.
 func (read *videoRead) admitView(part byteRange) bool {
 	gate, isLarge := read.server.options.Gate, part.end > videoid.ChunkBytes
+	if read.request.IsBatch {
+		return gate.AdmitBatchRead(read.id.GetHash())
+	}
 	if !gate.IsRefusing(workclass.Hot) && (!isLarge || !gate.IsLimitingLargeViews()) {
 		return true
 	}
@@ -79,6 +85,24 @@ func (read *videoRead) admitView(part byteRange) bool {
 		return false
 	}
 	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)
+}
+
+// countClientRead precedes each stream of a response. Its result has workclass.Started if another client causes an overload.
+func (read *videoRead) countClientRead(ctx context.Context) context.Context {
+	if read.isCountedForClient || read.request.IsBatch {
+		return ctx
+	}
+	read.isCountedForClient = true
+	if isAdmitted := read.server.options.Gate.BeginUncachedRead(read.request.ClientAddress); isAdmitted {
+		return workclass.WithClass(ctx, workclass.Started)
+	}
+	return ctx
+}
+
+func (read *videoRead) endClientRead() {
+	if read.isCountedForClient {
+		read.server.options.Gate.EndUncachedRead(read.request.ClientAddress)
+	}
 }
 
 // isCacheMiss looks only at the first and the last chunk of part.

@@ -39,7 +39,7 @@ func (server *Server) serveReadOnLoop(
 		_ = read.sendBody(context.Background(), status, ranges, chunk, nil) // The writer keeps its error.
 		return httpserver.ReadAnswered
 	}
-	if index > 0 || request.ContinuesView || server.options.StartRead == nil {
+	if index > 0 || request.ContinuesView || request.IsBatch || server.options.StartRead == nil {
 		return httpserver.ReadDeclined
 	}
 	server.options.StartRead(loop, read.id, &suspendedRead{videoRead: read, status: status, part: ranges[0]})

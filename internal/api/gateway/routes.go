@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -175,6 +176,9 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 	id, err := server.authenticateID([]byte(strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], manifestSuffix)))
 	if err != nil {
 		return response{}, err
+	}
+	if slices.ContainsFunc(request.Header[httputil.PriorityField], httputil.IsBatchPriority) {
+		request = request.WithContext(workclass.WithClass(request.Context(), workclass.Batch))
 	}
 	var manifest videoid.Manifest
 	if request.Header[httputil.ContinuesViewField] != nil { // Like the chunks of its view, it may wait for a full link.

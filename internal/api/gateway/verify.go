@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -21,7 +22,7 @@ func (server *Server) handleVerification(request *http.Request) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	if err := server.options.Backend.VerifyVideo(request.Context(), id); err != nil {
+	if err := server.options.Backend.VerifyVideo(workclass.WithClass(request.Context(), workclass.Batch), id); err != nil {
 		return response{}, err
 	}
 	header := http.Header{httputil.VerificationField: {httputil.DeviceVerification}}

@@ -9,7 +9,7 @@ type Class uint8
 
 // The classes, in order of priority.
 const (
-	Control    Class = iota // Pings and tombstones, which are never refused.
+	Control    Class = iota // Pings and deletions, which are never refused.
 	Hot                     // A read from a cache or a replica, or of a popular video.
 	FirstChunk              // The first chunk of a cold view that has been admitted.
 	Started                 // The rest of that view.
@@ -25,10 +25,12 @@ func (class Class) String() string {
 	return [Count]string{"control", "hot", "first_chunk", "started", "new_cold", "upload", "background", "batch"}[class]
 }
 
-type batchKey struct{}
+type contextKey struct{}
 
-// WithBatch returns a context whose reads have the class Batch.
-func WithBatch(ctx context.Context) context.Context { return context.WithValue(ctx, batchKey{}, true) }
+// WithClass returns a context whose reads have class: Batch, or Started for a view that must not be refused.
+func WithClass(ctx context.Context, class Class) context.Context {
+	return context.WithValue(ctx, contextKey{}, class)
+}
 
-// IsBatch reports whether ctx derives from WithBatch.
-func IsBatch(ctx context.Context) bool { return ctx.Value(batchKey{}) != nil }
+// HasClass reports whether WithClass has given ctx class.
+func HasClass(ctx context.Context, class Class) bool { return ctx.Value(contextKey{}) == class }

@@ -88,7 +88,7 @@ func (controller *coreController) isStalled() bool {
 
 func getStage(class workclass.Class) (stage int, isRefusable bool) {
 	switch class {
-	case workclass.Upload:
+	case workclass.Upload, workclass.Batch:
 		return stageUploads, true
 	case workclass.NewCold:
 		return stageRebuilds, true

@@ -39,7 +39,7 @@ func TestOnlyALastingBacklogOfHitsRefusesWork(t *testing.T) {
 				runTurn(gate, testCase.turnDuration, testCase.queueTime, int(float64(testCase.hitsPerSecond)*testCase.turnDuration.Seconds()))
 			}
 			for class := range workclass.Count {
-				isRefusable := class == workclass.Hot || class == workclass.NewCold || class == workclass.Upload
+				isRefusable := class == workclass.Hot || class == workclass.NewCold || class == workclass.Upload || class == workclass.Batch
 				if gate.IsRefusing(class) != (isRefusable && testCase.expectsRefusals) {
 					t.Errorf("%s: class=%v isRefusing=%t", name, class, gate.IsRefusing(class))
 				}

@@ -20,18 +20,21 @@ type Gate struct {
 	coreGate
 	memoryGate
 	retryBudget
+	clients clientTable
 
 	mutex sync.Mutex
-	// Popular videos have their own window, so that they wait for no cold one.
-	coldWindow, hotWindow window
-	isTimerSet            bool // For the expiry of a queued ticket.
+	// Popular videos have their own window, so that they wait for no cold one. So do batch reads, so that no viewer
+	// waits for them.
+	coldWindow, hotWindow, batchWindow window
+	isTimerSet                         bool // For the expiry of a queued ticket.
 }
 
 // NewGate returns a Gate with no work in progress.
 func NewGate() *Gate {
-	gate := &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow()}
+	gate := &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow(), batchWindow: newWindow()}
+	gate.batchWindow.precedingWindow = &gate.coldWindow
 	gate.isSaturated = func() bool { return false }
-	for _, class := range []workclass.Class{workclass.Hot, workclass.Started, workclass.Upload} {
+	for _, class := range []workclass.Class{workclass.Hot, workclass.Started, workclass.Upload, workclass.Batch} {
 		gate.pacers[class] = NewPacer(class, gate.getViewersDelay)
 	}
 	return gate
@@ -79,7 +82,9 @@ func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error)
 	case ticketGranted:
 		now := time.Now()
 		operation := ticket.Operation
-		operation.TargetLatency += gate.getCoreWaitAllowance(operation, now.Sub(gate.origin))
+		if ticket.Class != workclass.Batch {
+			operation.TargetLatency += gate.getCoreWaitAllowance(operation, now.Sub(gate.origin))
+		}
 		ticket.window.recordLatency(operation, latency, err, now)
 		ticket.window.setState(ticket, ticketIdle)
 		deliverDecisions(ticket.window, now)
@@ -103,7 +108,7 @@ func (gate *Gate) HasRoom(class workclass.Class, precedingBytes int64) bool {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	window := gate.selectWindow(class)
-	return window.getClientBytes()+precedingBytes < window.limit.bytes
+	return window.getClientBytes()+precedingBytes < window.getLimitBytes()
 }
 
 // IsCongested reports whether operations of class wait, or many recent ones were slow. A hedge would add to the cause.
@@ -114,15 +119,18 @@ func (gate *Gate) IsCongested(class workclass.Class) bool {
 }
 
 func (gate *Gate) selectWindow(class workclass.Class) *window {
-	if class <= workclass.Hot {
+	switch {
+	case class <= workclass.Hot:
 		return &gate.hotWindow
+	case class == workclass.Batch:
+		return &gate.batchWindow
 	}
 	return &gate.coldWindow
 }
 
 // addTicketLocked delivers a refusal, but leaves a grant to its caller.
 func (gate *Gate) addTicketLocked(ticket *Ticket, now time.Time) (isGranted bool) {
-	gate.selectWindow(ticket.Class).addTicket(ticket, now)
+	gate.selectWindow(ticket.Class).addTicket(ticket, now, ticket.Class == workclass.NewCold && gate.IsOverloaded())
 	switch ticket.state {
 	case ticketGranted:
 		return true
@@ -135,10 +143,11 @@ func (gate *Gate) addTicketLocked(ticket *Ticket, now time.Time) (isGranted bool
 }
 
 // setTimerLocked keeps one timer for the earliest expiry. All tickets have one timeout, so a later one never precedes it.
+// Only a new read expires, and the window of popular videos has none.
 func (gate *Gate) setTimerLocked(now time.Time) {
 	expiresAt, exists := gate.coldWindow.getExpiry()
-	if hotExpiresAt, hotExists := gate.hotWindow.getExpiry(); hotExists && (!exists || hotExpiresAt.Before(expiresAt)) {
-		expiresAt, exists = hotExpiresAt, true
+	if batchExpiresAt, batchExists := gate.batchWindow.getExpiry(); batchExists && (!exists || batchExpiresAt.Before(expiresAt)) {
+		expiresAt, exists = batchExpiresAt, true
 	}
 	if exists && !gate.isTimerSet {
 		gate.isTimerSet = true
@@ -151,8 +160,8 @@ func (gate *Gate) expireTickets() {
 	defer gate.mutex.Unlock()
 	now := time.Now()
 	gate.isTimerSet = false
-	deliverDecisions(&gate.hotWindow, now)
 	deliverDecisions(&gate.coldWindow, now)
+	deliverDecisions(&gate.batchWindow, now)
 	gate.setTimerLocked(now)
 }
 

@@ -25,7 +25,7 @@ type Pacer struct {
 	rate  byteRate
 }
 
-// NewPacer returns the Pacer of workclass.Hot, workclass.Started, workclass.Upload or workclass.Background. A delay of 0 paces nothing.
+// NewPacer returns the Pacer of a class that getRatePolicy lists. A delay of 0 paces nothing.
 func NewPacer(class workclass.Class, getSchedulingDelay func() time.Duration) *Pacer {
 	policy := getRatePolicy(class)
 	return &Pacer{

@@ -35,6 +35,7 @@ func getRatePolicy(class workclass.Class) ratePolicy {
 		workclass.Hot:        {10 * time.Millisecond, 32 << 20, unlimitedBytesPerSecond, 0.75},
 		workclass.Started:    {6 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond, 0.125},
 		workclass.Upload:     {2 * time.Millisecond, 1 << 20, 28 << 20, 0},
+		workclass.Batch:      {2 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond, 0},
 		workclass.Background: {2 * time.Millisecond, 64 << 20, unlimitedBytesPerSecond, 0},
 	}[class]
 }

@@ -40,6 +40,8 @@ type coreGate struct {
 	pacers                          [workclass.Count]*Pacer
 	runningUploadCount              atomic.Int64
 
+	views viewGate
+
 	controllerMutex sync.Mutex
 	controller      coreController
 	connections     connectionBudget
@@ -69,6 +71,7 @@ func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 	gate.controllerMutex.Lock()
 	defer gate.controllerMutex.Unlock()
 	now := gate.readClock()
+	gate.addJobSample(now, sample.JobQueueTime)
 	hitCount := gate.hitCount.Swap(0)
 	for class := range gate.reservedHits {
 		reserved := &gate.reservedHits[class]
@@ -151,6 +154,17 @@ func (gate *coreGate) RegisterMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_admission_scheduling_delay_seconds", Help: "Recent mean wait for a core, or 0 without hot reads.",
 	}, func() float64 { return gate.getViewersDelay().Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_admission_overloaded", Help: "1 while a tenth of this gateway's cold views are refused, so that none is queued.",
+	}, func() float64 {
+		if gate.IsOverloaded() {
+			return 1
+		}
+		return 0
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_admission_job_queue_seconds", Help: "Recent mean wait of a viewer's oldest job that decodes, copies or encrypts bytes.",
+	}, func() float64 { return gate.getJobQueueTime().Seconds() })
 	for class := range workclass.Count {
 		if pacer := gate.pacers[class]; pacer != nil {
 			factory.NewGaugeFunc(prometheus.GaugeOpts{

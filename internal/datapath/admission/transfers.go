@@ -54,7 +54,7 @@ func (gate *coreGate) getViewersDelay() time.Duration {
 }
 
 // PaceRead waits until a response may send the next grantedBytes of remainingBytes. class is workclass.Hot for a response
-// from the cache, and otherwise workclass.Started.
+// from the cache, workclass.Batch for a batch read, and otherwise workclass.Started.
 func (gate *coreGate) PaceRead(ctx context.Context, class workclass.Class, remainingBytes int64) (grantedBytes int64) {
 	grantedBytes = min(remainingBytes, readSliceBytes)
 	if !gate.isSaturated() {
@@ -62,7 +62,7 @@ func (gate *coreGate) PaceRead(ctx context.Context, class workclass.Class, remai
 		return grantedBytes
 	}
 	waitTime := gate.paceBytes(ctx, class, grantedBytes, maxReadWaitTime)
-	if waitTime >= backlogWaitTime &&
+	if class != workclass.Batch && waitTime >= backlogWaitTime &&
 		gate.pacers[workclass.Hot].waiterCount.Load()+gate.pacers[workclass.Started].waiterCount.Load() >= minBacklogCount {
 		now := gate.readClock()
 		gate.backlog.setFor(now, backlogPeriod)
@@ -103,6 +103,15 @@ func (gate *coreGate) AdmitLargeView(class workclass.Class, sizeBytes int64) boo
 func (gate *coreGate) IsLimitingLargeViews() bool {
 	now := gate.readClock()
 	return (gate.backlog.isActive(now) || gate.refusal.isActive(now)) && gate.isSaturated()
+}
+
+// AdmitBatchRead reports whether the cores have room for the start of a batch read. key is as for AdmitRequest.
+func (gate *coreGate) AdmitBatchRead(key uint64) bool {
+	if gate.IsLimitingLargeViews() {
+		gate.refusedCount[workclass.Batch].Add(1)
+		return false
+	}
+	return gate.AdmitRequest(workclass.Batch, key)
 }
 
 // AdmitUpload reports whether the cores have room for a new upload. sizeBytes is negative if it is unknown.

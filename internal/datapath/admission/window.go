@@ -9,6 +9,8 @@ import (
 const (
 	// maxQueueDelay leaves a new read half of its time for the rebuild itself.
 	maxQueueDelay = 2 * time.Second
+	// In an overload, a new read is refused behind views in progress that have waited for maxStandingDelay.
+	maxStandingDelay = 100 * time.Millisecond
 	// The queue of new reads holds twice the limit, and at least minQueueLength. Waiting requests hold
 	// connections that their clients need for hot reads, so a flood is refused at once.
 	minQueueLength = 32
@@ -20,6 +22,8 @@ const (
 	// Fewer operations than minOperationCount are no overload. After a fault the limit can be below one of them, which
 	// would otherwise shed every new read while it waits for a lost holder.
 	minOperationCount = 6
+	// minBatchLimitBytes is what batch reads keep beside any load, so that one in progress ends.
+	minBatchLimitBytes = 1 << 20
 	// idleTimeout is the time without a client's operation after which a decreased limit is out of date.
 	idleTimeout = 5 * time.Second
 )
@@ -39,6 +43,8 @@ type window struct {
 	classes                [wire.PriorityCount]priorityClass
 	virtualTime            int64     // The start time of the latest operation that left a queue.
 	usedAt                 time.Time // The end of the latest operation of a client.
+	// precedingWindow is nil, except in the window of batch reads.
+	precedingWindow *window
 }
 
 type priorityClass struct {
@@ -73,21 +79,22 @@ func (window *window) setState(ticket *Ticket, state ticketState) {
 	}
 }
 
-// addTicket grants or queues an idle ticket. A ticket that stays idle is refused.
-func (window *window) addTicket(ticket *Ticket, now time.Time) {
+// addTicket grants or queues an idle ticket. A ticket that stays idle is refused. isOverloaded lets no new read wait.
+func (window *window) addTicket(ticket *Ticket, now time.Time, isOverloaded bool) {
 	operation := ticket.Operation
 	class := &window.classes[operation.Priority]
 	if window.getClientBytes() == 0 && now.Sub(window.usedAt) > idleTimeout {
 		window.limit = byteLimit{bytes: initialLimitBytes}
 	}
 	// A view in slices queues only one at a time, so the wait shows its backlog long before the bytes do.
-	isBacklogged := operation.FollowingBytes > 0 && window.classes[wire.PriorityStarted].queue.getWaitTime(now) > maxQueueDelay
+	startedWaitTime := window.classes[wire.PriorityStarted].queue.getWaitTime(now)
+	isBacklogged := operation.FollowingBytes > 0 && (startedWaitTime > maxQueueDelay || isOverloaded && startedWaitTime > maxStandingDelay)
 	hasRoom := window.hasRoom(operation.Priority) || operation.IsLocal && window.isOnlyPacing()
 	isNew := operation.Priority == wire.PriorityNew
 	switch {
 	case hasRoom && !isBacklogged, isNew && window.countClientOperations() < minOperationCount:
 		window.setState(ticket, ticketGranted)
-	case isBacklogged, class.queue.length >= maxQueueLength, isNew && window.isNewQueueFull(now):
+	case isBacklogged, isOverloaded, class.queue.length >= maxQueueLength, isNew && window.isNewQueueFull(now):
 	default:
 		ticket.queuedAt = now
 		window.setState(ticket, ticketQueued)
@@ -122,6 +129,17 @@ func (window *window) isNewQueueFull(now time.Time) bool {
 	return queue.costBytes >= burstQueueBytes || queue.getWaitTime(now) > maxBurstDelay
 }
 
+// getLimitBytes leaves batch reads only their minimum while the viewers' window is full.
+func (window *window) getLimitBytes() int64 {
+	switch preceding := window.precedingWindow; {
+	case preceding == nil:
+		return window.limit.bytes
+	case preceding.getClientBytes() >= preceding.limit.bytes:
+		return minBatchLimitBytes
+	}
+	return max(window.limit.bytes, minBatchLimitBytes)
+}
+
 func (window *window) getClientBytes() int64 {
 	return window.classes[wire.PriorityStarted].activeBytes + window.classes[wire.PriorityNew].activeBytes
 }
@@ -134,7 +152,7 @@ func (window *window) countClientOperations() int {
 // hasRoom admits one operation under any limit. Background work never holds up a client, because
 // it may wait far longer for a stalled peer.
 func (window *window) hasRoom(priority wire.Priority) bool {
-	return window.getClientBytes() < window.limit.bytes &&
+	return window.getClientBytes() < window.getLimitBytes() &&
 		(priority != wire.PriorityBackground || window.classes[priority].activeBytes < window.backgroundLimit.bytes)
 }
 

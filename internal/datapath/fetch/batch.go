@@ -79,7 +79,7 @@ func (message *shardMessage) addRequest(fetch *Fetch, tag int, request *wire.Rea
 	}
 	fetch.addCall(message.calls[index], tag, message.node)
 	message.view = fetch.View
-	message.request.Priority = min(message.request.Priority, fetch.machine.goal.Request.Priority)
+	message.request.Priority = min(message.request.Priority, fetch.machine.getDiskPriority())
 	message.request.Ranges = append(message.request.Ranges, request.Ranges...)
 	message.request.WantsTrace = message.request.WantsTrace || fetch.machine.goal.Request.WantsTrace
 	return message.calls[index]

@@ -152,7 +152,7 @@ func (machine *Machine) prepareDelegation(index int, request *wire.ReadChunksReq
 	request.Mode = wire.ReadModeResolve
 	request.IsCommitted = route.IsCommitted
 	request.IsHedge = asked.isHedge || isUnassigned
-	if route.MayBeHot {
+	if route.MayBeHot && !request.IsBatch {
 		request.Priority = wire.PriorityStarted
 		request.IsHot = true
 	}
@@ -204,7 +204,8 @@ func (machine *Machine) applyResolverFailure(now time.Duration, index int, err e
 	failed := &machine.plan.sources[index]
 	machine.receiveParts(now, index, 0)
 	// A small video's resolver is overloaded for lack of cores. If this node lacks them too, so will the next resolver.
-	isGeneralOverload := machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes && machine.driver.LacksCores()
+	isGeneralOverload := machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes && machine.driver.LacksCores() ||
+		machine.isBatchRead()
 	switch {
 	case !isRefusal(err):
 		machine.lastErr = err

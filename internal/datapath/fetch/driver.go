@@ -7,6 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -82,6 +83,8 @@ type driver interface {
 
 	// ReserveMemory moves the reservation of the first chunk to queue. Unless that is granted, applyGrant follows.
 	ReserveMemory(queue memoryQueue) (isGranted bool)
+	// AdmitColdView is that of admission.Gate.
+	AdmitColdView(class workclass.Class, sizeBytes int64) bool
 	// ReserveBytes is the admission of a transfer between regions. Unless it is granted, applyGrant follows.
 	ReserveBytes(operation admission.Operation) (isGranted bool)
 	// ReleaseBytes ends that transfer or its wait.

@@ -63,8 +63,11 @@ func (fetch *Fetch) AddWaiter(priority wire.Priority, isHot bool) {
 	fetch.runCallerStep(func() {
 		previousRefreshAt := fetch.machine.refreshAt
 		fetch.machine.addWaiter(fetch.loop.GetTime(), priority, isHot)
+		needsAdvance := fetch.machine.addViewer(fetch.loop.GetTime())
 		fetch.raiseTicket()
-		if fetch.machine.refreshAt != previousRefreshAt && !fetch.isVerifying {
+		if needsAdvance {
+			fetch.advanceMachine()
+		} else if fetch.machine.refreshAt != previousRefreshAt && !fetch.isVerifying {
 			fetch.loop.SetTimer(&fetch.timer, fetch.loop.GetTime())
 		}
 	})
@@ -131,6 +134,7 @@ func (fetch *Fetch) deliverAnswer() {
 	if outcome := fetch.machine.headOutcome; outcome != headUnused && !fetch.machine.isBackground() {
 		fetch.fetcher.headReadCounts[outcome].Inc()
 	}
+	fetch.recordViewOutcome()
 	answer.Class = fetch.machine.getJobClass()
 	source := readtrace.SourceReplica
 	if answer.Route.IsCommitted || fetch.machine.verifiedState == stateGather || fetch.machine.verifiedState == stateHead {

@@ -86,7 +86,7 @@ type Receiver interface {
 
 // Handle controls a fetch, on its loop and until its answer.
 type Handle interface {
-	// AddWaiter tells the fetch of a further request that waits for it, with the fields of that request.
+	// AddWaiter tells the fetch of a further request that waits for it and is no batch read, with the fields of that request.
 	AddWaiter(priority wire.Priority, isHot bool)
 	// CancelFetch ends the fetch. Its answer still follows, and has context.Canceled unless it was complete.
 	CancelFetch()

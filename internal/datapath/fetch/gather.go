@@ -60,6 +60,9 @@ func (machine *Machine) describeOperation() admission.Operation {
 		Priority: request.Priority, SizeBytes: request.Range.GetSizeBytes(), IsLocal: machine.isLocalStart(),
 		TargetLatency: computeSlowStartLatency(machine.getShardBytes(), roundTrip) + maxQueueingDelay,
 	}
+	if request.IsBatch {
+		operation.TargetLatency = computeBatchLatency(operation.SizeBytes, roundTrip)
+	}
 	if request.Priority == wire.PriorityNew && (request.Range.Count == 1 || operation.IsLocal) {
 		operation.FollowingBytes = max(request.Range.ID.GetSizeBytes()-int64(request.Range.GetEnd())*videoid.ChunkBytes, 0)
 	}

@@ -62,6 +62,7 @@ type progress struct {
 	extraShardBytes int64
 	diskTime        time.Duration // See recordDiskTime.
 	isInspecting    bool          // An inspection can outlast its round.
+	isColdStart     bool          // A gateway has asked its gate to admit the view.
 	headOutcome     headOutcome
 	roundProgress
 
@@ -69,9 +70,9 @@ type progress struct {
 	stateStartedAt time.Duration
 	sentCount      int // The requests of this state.
 	// isPlanned is false until the state has its reservation and its sources.
-	isPlanned, isAwaitingGrant bool
-	hasTicket                  bool // Between driver.ReserveBytes and driver.ReleaseBytes.
-	isTicketRefusable          bool
+	isPlanned, isAwaitingGrant       bool
+	hasTicket                        bool // Between driver.ReserveBytes and driver.ReleaseBytes.
+	isTicketRefusable, isTicketBatch bool
 
 	// The input and the output of verifyBytes.
 	verifiedState state
@@ -213,6 +214,8 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 	switch {
 	case next == stateLocate && !machine.asksDisks() && machine.goal.Role != RoleLocator: // A locator gets no chunk.
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueReplica)
+	case next == stateDelegate && machine.isBatchRead():
+		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueBatchResolver)
 	case next == stateDelegate && machine.isRouteCold():
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueColdResolver)
 	case next == stateDelegate:
@@ -226,7 +229,7 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 	// For a client, a video with replicas is new or hot, and so its search goes ahead of every rebuild.
 	case (isCold || next == stateSearch && machine.isBackground()) && !machine.hasTicket:
 		machine.hasTicket = true
-		machine.isTicketRefusable = machine.isRefusable()
+		machine.isTicketRefusable, machine.isTicketBatch = machine.isRefusable(), machine.isBatchRead()
 		machine.isAwaitingGrant = !machine.driver.ReserveBytes(machine.describeOperation())
 	}
 }
@@ -252,7 +255,8 @@ func (machine *Machine) applyGrant(now time.Duration, err error) {
 	if err == nil {
 		return
 	}
-	if machine.isTicketRefusable && !machine.isRefusable() { // A waiter has joined since the refusal.
+	// A waiter has joined since the refusal.
+	if machine.isTicketRefusable && !machine.isRefusable() || machine.isTicketBatch && !machine.isBatchRead() {
 		machine.releaseTicket(err)
 		machine.enterState(now, machine.state)
 		return

@@ -17,6 +17,7 @@ const (
 	queueReplica memoryQueue = iota
 	queueHotResolver
 	queueColdResolver
+	queueBatchResolver
 	queueCount
 )
 

@@ -141,6 +141,8 @@ func (machine *Machine) getDiskOptions(isRemote bool) peer.Options {
 	switch {
 	case machine.isBackground():
 		return peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout}
+	case machine.isBatchRead() && machine.state == stateGather: // Its disk reads yield to those of viewers.
+		return peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout, HandlerTime: rpc.BackgroundHandlerTime / 2}
 	case machine.goal.Request.Range.Count > 1 && isRemote:
 		// A client waits, so a cut link must show sooner than for other bulk calls.
 		return peer.Options{Class: rpc.ClassBulk, Timeout: DiskTimeout, HandlerTime: rpc.BackgroundHandlerTime / 2}
@@ -154,10 +156,11 @@ func (machine *Machine) requestChunks(now time.Duration, index int) {
 	request := &machine.chunkRequest
 	*request = wire.ReadChunksRequest{Range: goal.Range, Priority: goal.Priority, FollowingChunks: goal.FollowingChunks}
 	request.WantsTrace = goal.WantsTrace
+	request.IsBatch = goal.IsBatch
 	request.RemainingTime = machine.getRemainingTime(now)
 	request.WaitTime = now - machine.stateStartedAt
 	// A gateway joins one tree per range.
-	request.CanJoinTree = goal.CanJoinTree && !machine.asksDisks() && machine.sentCount == 0 && !machine.isRedirected
+	request.CanJoinTree = goal.CanJoinTree && !goal.IsBatch && !machine.asksDisks() && machine.sentCount == 0 && !machine.isRedirected
 	options := machine.getDiskOptions(machine.state == stateSearch)
 	switch {
 	case asked.isParent:

@@ -54,7 +54,8 @@ func (fetch *Fetch) TrySpendRetry() bool { return fetch.fetcher.options.Gate.Try
 
 // LacksCores implements driver.
 func (fetch *Fetch) LacksCores() bool {
-	return fetch.fetcher.options.Gate.IsRefusing(workclass.Upload)
+	gate := fetch.fetcher.options.Gate
+	return gate.IsRefusing(workclass.Upload) || gate.IsOverloaded()
 }
 
 // RefundRetry implements driver.

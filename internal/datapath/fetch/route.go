@@ -57,6 +57,10 @@ func (machine *Machine) followRoute(now time.Duration) {
 		machine.finishFetch(now, machine.lastErr)
 		return
 	}
+	if !machine.admitColdView() {
+		machine.finishFetch(now, wire.ErrOverloaded)
+		return
+	}
 	machine.excludedNodes = machine.excludedNodes[:0] // A node with a wrong replica can still resolve.
 	machine.enterState(now, stateDelegate)
 }

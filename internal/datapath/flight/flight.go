@@ -163,6 +163,7 @@ func (flight *flight) answerWaiterLocked(waiter *Waiter) {
 	waiter.flight = nil
 	waiter.Err = answer.Err
 	waiter.Route = answer.Route
+	waiter.Class = answer.Class
 	waiter.Reservation = answer.Reservation
 	answer.Reservation = fetch.Reservation{}
 	if flight.isFinished {

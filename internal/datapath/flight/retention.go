@@ -46,7 +46,7 @@ func (table *Table) evictOldestLocked() {
 	oldest := table.getOldestLocked()
 	table.endRetentionLocked(oldest)
 	chunkRange := oldest.getRange()
-	if oldest.readEnd == chunkRange.GetEnd() {
+	if oldest.readEnd == chunkRange.GetEnd() || oldest.answer.Class == workclass.Batch {
 		table.removeFlightLocked(oldest)
 		oldest.answer.Release()
 		return

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
@@ -118,7 +119,7 @@ func (table *Table) JoinFlight(goal *fetch.Goal, waiter *Waiter) (hasAnswer bool
 	table.mutex.Unlock()
 	if waiter.HasStarted {
 		joined.runTask(waiter.Loop, (*startTask)(joined))
-	} else {
+	} else if !request.IsBatch { // A batch read raises nothing, and repeats a fetch that is refused.
 		joined.raiseGoal(waiter.Loop, request.Priority, request.IsHot)
 	}
 	return false
@@ -147,8 +148,9 @@ func (table *Table) LeaveFlight(waiter *Waiter) (hasLeft bool) {
 }
 
 // AwaitFlight is JoinFlight for a goroutine. It returns waiter.Err, or the cause of ctx.
-// The wait is added to the trace of ctx.
+// The wait is added to the trace of ctx, which also says whether it is a batch read.
 func (table *Table) AwaitFlight(ctx context.Context, goal *fetch.Goal, waiter *Waiter) error {
+	goal.Request.IsBatch = workclass.HasClass(ctx, workclass.Batch)
 	trace := readtrace.GetTrace(ctx)
 	if trace == nil {
 		return table.waitForAnswer(ctx, goal, waiter)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
@@ -282,6 +283,9 @@ func (reader *Reader) ServeChild(ctx context.Context, chunkRange wire.ChunkRange
 // isWorthCaching admits a rebuilt range on its second read, by this gateway or recently by any of its region.
 // Most cold videos are read once.
 func (reader *Reader) isWorthCaching(chunkRange wire.ChunkRange, answer *fetch.Answer) bool {
+	if answer.Class == workclass.Batch {
+		return false
+	}
 	return !answer.Route.IsCommitted || chunkRange.First < answer.Route.RepeatedEnd ||
 		reader.Cache.RecordMiss(chunkRange.ID, chunkRange.First, int(chunkRange.GetSizeBytes()))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/flight"
@@ -25,6 +26,7 @@ type stream struct {
 	id        videoid.ID
 	lastChunk int
 	priority  wire.Priority
+	isBatch   bool      // As of the latest flight.
 	deadline  time.Time // Zero once the client has a part of its response.
 
 	route fetch.Route
@@ -63,7 +65,9 @@ func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, er
 	if stream.deadline.IsZero() {
 		return stream.getChunk(ctx, index)
 	}
-	stream.priority = classifyRequest(index, stream.lastChunk, stream.id.GetChunkCount())
+	if !workclass.HasClass(ctx, workclass.Started) {
+		stream.priority = classifyRequest(index, stream.lastChunk, stream.id.GetChunkCount())
+	}
 	return stream.admitChunk(ctx, index)
 }
 
@@ -164,7 +168,8 @@ func (stream *stream) mustRetry(err error) bool {
 	if errors.Is(err, fetch.ErrStartTimeout) {
 		return !stream.waiter.HasStarted && !stream.isPastDeadline()
 	}
-	return errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
+	hasJoinedBatch := !stream.isBatch && !stream.waiter.HasStarted && stream.waiter.Class == workclass.Batch
+	return errors.Is(err, wire.ErrOverloaded) && (stream.priority != wire.PriorityNew || hasJoinedBatch)
 }
 
 // retainChunk returns a chunk of the current range, with a reference of its own.
@@ -196,6 +201,7 @@ func (stream *stream) prepareFlight(index int) fetch.Goal {
 
 // joinFlight fetches the range that starts at index, unless another stream does.
 func (stream *stream) joinFlight(ctx context.Context, index int) error {
+	stream.isBatch = workclass.HasClass(ctx, workclass.Batch)
 	goal := stream.prepareFlight(index)
 	if err := stream.reader.flights.AwaitFlight(ctx, &goal, &stream.waiter); err != nil {
 		return err
@@ -253,7 +259,7 @@ func (stream *stream) isPastDeadline() bool {
 // Suspend leaves what a stalled client has yet to take of the current range to the cache.
 func (stream *stream) Suspend() {
 	purges := stream.reader.getPurgeCounter(stream.id)
-	if stream.hasChunk(stream.index) && purges.Load() == stream.purgeCount {
+	if !stream.isBatch && stream.hasChunk(stream.index) && purges.Load() == stream.purgeCount {
 		unsent := stream.waiter.Span
 		unsent.Chunks = unsent.Chunks[stream.index-stream.firstChunk:]
 		stream.reader.addToCache(wire.ChunkRange{ID: stream.id, First: stream.index, Count: len(unsent.Chunks)}, unsent)

@@ -104,8 +104,10 @@ func (resolver *Resolver) addRoute(
 	response.HasResolver = proposed != clustermap.NoNode
 	resolver.assignments.update(id, now, func(assigned assignment) assignment {
 		response.RepeatedEnd = assigned.requestEnd
-		assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
-		assigned.countRequest(request, now)
+		if !request.IsBatch {
+			assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
+			assigned.countRequest(request, now)
+		}
 		response.IsPopular = assigned.starts.Count >= minPopularStartCount
 		if response.HasResolver {
 			isNewChoice = !assigned.choice.isUsable(view)

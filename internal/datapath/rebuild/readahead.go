@@ -5,6 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
@@ -123,7 +124,7 @@ func (resolver *Resolver) planReadAhead(loop *eventloop.Loop, request *wire.Read
 	if isSeek := isNewView && request.Range.First > 0 && request.Priority == wire.PriorityNew; isSeek {
 		resolver.flights.CancelReadAhead(loop, id, request.Range.First, fetchEnd)
 	}
-	if request.Priority != wire.PriorityNew {
+	if request.Priority != wire.PriorityNew && (!request.IsBatch || resolver.Gate.HasRoom(workclass.Batch, 0)) {
 		demandEnd = min(getRangeEnd(demandEnd-1), fetchEnd)
 	}
 	if demandEnd < fetchEnd {

@@ -119,7 +119,8 @@ func (resolution *resolution) RunOnLoop(loop *eventloop.Loop) {
 	waiter := &resolution.waiter
 	requested := &resolution.served.Request.Range
 	// A flight on another loop can be refused before it learns of this request's priority.
-	mustRetry := !waiter.HasStarted && resolution.served.Request.IsHot && errors.Is(waiter.Err, wire.ErrOverloaded)
+	isOutranking := resolution.served.Request.IsHot || waiter.Class == workclass.Batch && !resolution.served.Request.IsBatch
+	mustRetry := !waiter.HasStarted && isOutranking && errors.Is(waiter.Err, wire.ErrOverloaded)
 	if mustRetry || waiter.Err == nil && len(waiter.Span.Chunks) < requested.Count {
 		resolution.joinNextFlight(loop)
 		return
@@ -142,7 +143,7 @@ func (task *cancelTask) RunOnLoop(loop *eventloop.Loop) {
 // that, because it counts only its own requests, and gateways avoid one that is slow.
 func (resolution *resolution) countRefusal() (isPopular bool) {
 	request := &resolution.served.Request
-	if request.Priority != wire.PriorityNew || request.IsHedge {
+	if request.Priority != wire.PriorityNew || request.IsHedge || request.IsBatch {
 		return false
 	}
 	now := time.Now()

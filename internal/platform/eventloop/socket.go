@@ -166,6 +166,9 @@ func (event *socketEvent) RunOnLoop(loop *Loop) {
 // IsReadable reports whether Receive would make a system call.
 func (socket *Socket) IsReadable() bool { return socket.input.isReady() || socket.hasHangUp.Load() }
 
+// HasHangUp reports whether a poll has seen the end of the input, or a failure.
+func (socket *Socket) HasHangUp() bool { return socket.hasHangUp.Load() }
+
 // IsWritable reports whether the send buffer may have room.
 func (socket *Socket) IsWritable() bool { return socket.output.isReady() }
 

@@ -56,10 +56,23 @@ func (pool *connectionPool) dialOwnConnection(ctx context.Context, deadline time
 	return pool.dial(ctx, "tcp", pool.address)
 }
 
-// scheduleRetry sends request again after its backoff. The request stays in flight meanwhile.
-func (r *run) scheduleRetry(request arrival) {
+// reserveRetry returns the delay of the retry that follows retryCount earlier ones and err. With a budget, a refusal
+// is charged to that, and the second one waits for Retry-After, as in the Go client.
+func (r *run) reserveRetry(retryCount int, err error) (delay time.Duration, isAllowed bool) {
+	if !r.Workload.HasRetryBudget || getStatus(err) != http.StatusServiceUnavailable {
+		return drawRetryDelay(retryCount), true
+	}
+	delay, isAllowed = r.retries.ReserveRetry(time.Now())
+	if retryCount > 0 {
+		delay = max(delay, time.Second+rand.N(2*time.Second))
+	}
+	return delay, isAllowed
+}
+
+// scheduleRetry sends request again after delay. The request stays in flight meanwhile.
+func (r *run) scheduleRetry(request arrival, delay time.Duration) {
 	r.retryCount.Add(1)
-	time.AfterFunc(drawRetryDelay(request.retryCount), func() {
+	time.AfterFunc(delay, func() {
 		request.retryCount++
 		r.prepareSender(request).sendRequest()
 	})

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coralreel/coralreel/internal/core/retrybudget"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -58,6 +59,7 @@ type run struct {
 	maxInFlightCount int64
 	inFlightCount    atomic.Int64
 	retryCount       atomic.Uint64
+	retries          retrybudget.Budget
 	pageNodeCount    atomic.Uint64 // the sum of the distinct nodes of each feedPage
 	traceSampling    int           // one read in this many is traced, or none if it is 0
 	victim           atomic.Pointer[victim]

@@ -33,6 +33,9 @@ func (s *sender) sendRequest() {
 	request, o := &s.request, &s.operation
 	if request.retryCount == 0 {
 		request.lag = s.client.getElapsed() - s.getScheduledTime()
+		if s.Workload.HasRetryBudget {
+			s.retries.CountOperation()
+		}
 	}
 	*o = operation{
 		client: s.client, region: s.client.regions[request.regionIndex], video: request.video, play: request.play,
@@ -78,9 +81,11 @@ func (s *sender) sendRequest() {
 func (s *sender) recordOutcome(id videoid.ID, err error) {
 	o := &s.operation
 	if s.Workload.HasRetries && s.request.retryCount < maxPlayerRetryCount && shouldRetry(err) {
-		s.request.video = o.video
-		s.scheduleRetry(s.request)
-		return
+		if delay, isAllowed := s.reserveRetry(s.request.retryCount, err); isAllowed {
+			s.request.video = o.video
+			s.scheduleRetry(s.request, delay)
+			return
+		}
 	}
 	if o.isUpload && err == nil {
 		s.recentUploads.addVideo(&Video{o.video.Index, id})

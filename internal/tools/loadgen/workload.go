@@ -90,7 +90,8 @@ type Workload struct {
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
 
-	HasRetries     bool          `json:"retries,omitempty"` // selects the client of retry.go
+	HasRetries     bool          `json:"retries,omitempty"`      // selects the client of retry.go
+	HasRetryBudget bool          `json:"retry_budget,omitempty"` // limits those retries as the Go client does
 	OverloadLength time.Duration `json:"overload_ns,omitempty"`
 
 	IsPlain   bool `json:"plain_client,omitempty"` // selects the client of plain.go, as HasRetries does
@@ -133,6 +134,8 @@ func (workload Workload) Validate(shape LibraryShape) error {
 		return fmt.Errorf("duration=%s must be at least %s to include the recovery", workload.Duration, workload.GetOverloadEnd()+2*WindowLength)
 	case viral.Delay < 0 || workload.GetViralDelay() >= workload.Duration:
 		return fmt.Errorf("viralDelay=%s must not be negative, and must end within duration=%s", viral.Delay, workload.Duration)
+	case workload.HasRetryBudget && !workload.HasRetries:
+		return errors.New("only a run with retries has a retry budget")
 	case workload.IsCapped && workload.Pattern != PatternFeed:
 		return fmt.Errorf("only the feed has prefetches to cap: workload=%s", workload.Pattern)
 	case workload.HasViewerConnections && !workload.IsSteered:

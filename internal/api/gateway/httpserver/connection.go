@@ -244,6 +244,9 @@ func (connection *connection) waitForInput() ([]byte, error) {
 func (connection *connection) serveRead() {
 	server, writer := connection.server, &connection.writer
 	connection.handler.setKind(handlerRead)
+	if address, isTCP := connection.accepted.RemoteAddr().(*net.TCPAddr); isTCP {
+		connection.request.ClientAddress = address.AddrPort().Addr()
+	}
 	if err := server.options.ServeRead(connection.readCtx, &connection.request, writer); err != nil {
 		writer.isClosing = true
 	}

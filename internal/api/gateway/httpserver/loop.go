@@ -17,6 +17,9 @@ const (
 	MaxLoopBodyBytes = 32 << 10
 	// maxPipelinedCount bounds the requests of one connection in one turn.
 	maxPipelinedCount = 16
+	// minAbandonedQueueTime is the wait after which a client that has closed its side has given up. One that only
+	// half-closes after its request does so at once, and gets its response unless the node is overloaded.
+	minAbandonedQueueTime = time.Second
 )
 
 // ReadOutcome is what Options.ServeReadOnLoop has done with a request.
@@ -38,6 +41,11 @@ func (connection *connection) HandleSocket(loop *eventloop.Loop) {
 	}
 	connection.isBusy = true
 	connection.socket.isOnLoop = true
+	if loop.GetQueueTime() >= minAbandonedQueueTime && connection.socket.connection.HasHangUp() {
+		connection.writer.isClosing = true
+		connection.applyOutcome(loop, ReadDeclined)
+		return
+	}
 	for range maxPipelinedCount {
 		err := connection.beginRequest()
 		if errors.Is(err, eventloop.ErrWouldBlock) && !connection.hasIdleTimedOut() {

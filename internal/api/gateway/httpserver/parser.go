@@ -109,6 +109,8 @@ func applyField(name, value []byte, request *ReadRequest) bool {
 		request.NeedsEmptyRefusal = true
 	case isFieldName(name, "continues-view"):
 		request.ContinuesView = true
+	case isFieldName(name, "priority"):
+		request.IsBatch = request.IsBatch || httputil.IsBatchPriority(string(value))
 	case isFieldName(name, "hedged-read"):
 		request.IsHedge = true
 	case isFieldName(name, "keep-alive"):

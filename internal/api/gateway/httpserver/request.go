@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,10 @@ type ReadRequest struct {
 	IsDirect bool
 	// IsHedge is set by httputil.HedgedReadField.
 	IsHedge bool
+	// ClientAddress is the peer of the connection, if that has an IP address. Only ServeRead gets it.
+	ClientAddress netip.Addr
+	// IsBatch is set by httputil.BatchPriority.
+	IsBatch bool
 	// InterimDelay is set by httputil.InterimField, and is otherwise 0.
 	InterimDelay time.Duration
 	// QueueTime is how long the request waited for its event loop before ReceivedAt.
@@ -79,6 +84,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 		NeedsEmptyRefusal: request.Header["Empty-Refusal"] != nil,
 		ContinuesView:     request.Header[httputil.ContinuesViewField] != nil,
 		IsHedge:           request.Header[httputil.HedgedReadField] != nil,
+		IsBatch:           slices.ContainsFunc(request.Header[httputil.PriorityField], httputil.IsBatchPriority),
 		InterimDelay:      getInterimDelay(request),
 	}, true
 }
