@@ -49,6 +49,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Flow control, hedges and timeouts of reads](flow-control.md)
 - [One admission controller](admission.md)
 - [Goodput beyond the peak](goodput.md)
+- [Lasting overloads, and batch reads](lasting-overloads.md)
 - [One memory allowance of 2 GiB](memory-allowance.md)
 - [Explaining a slow read](slow-reads.md)
 - [Hot serving: the HTTP server, system calls and sendfile](hot-serving.md)

@@ -76,12 +76,13 @@ func (read *videoRead) admitView(part byteRange) bool {
 	if read.request.IsBatch {
 		return gate.AdmitBatchRead(read.id.GetHash())
 	}
-	if !gate.IsRefusing(workclass.Hot) && (!isLarge || !gate.IsLimitingLargeViews()) {
+	mayBeRefusedAsCold := gate.IsLimitingColdViews() && read.id.GetSizeBytes() <= videoid.SmallBytes
+	if !mayBeRefusedAsCold && !gate.IsRefusing(workclass.Hot) && (!isLarge || !gate.IsLimitingLargeViews()) {
 		return true
 	}
 	_, lastChunk := part.getChunkIndexes()
 	isCached := read.server.isCached(read.id, lastChunk)
-	if !isCached && !gate.AdmitRequest(workclass.Hot, read.id.GetHash()) {
+	if !isCached && (mayBeRefusedAsCold && !gate.AdmitSmallMiss(read.id.GetHash()) || !gate.AdmitRequest(workclass.Hot, read.id.GetHash())) {
 		return false
 	}
 	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)

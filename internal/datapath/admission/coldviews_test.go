@@ -16,65 +16,112 @@ import (
 
 func startOverload(gate *Gate) {
 	for range 10 {
-		gate.RecordViewOutcome(ViewRefused)
+		gate.RecordRefusedView()
 	}
 }
 
-// offerColdViews models one core that serves 20 views a second from a queue, and a resolver that refuses behind 2 s of
-// them. It returns the views that started within 200 ms, and the refusals.
-func offerColdViews(gate *Gate, random *rand.Rand, backlog *time.Duration, viewsPerSecond float64, duration time.Duration) (timelyCount, refusedCount int) {
-	const stepTime, viewTime = 5 * time.Millisecond, 50 * time.Millisecond
-	for range duration / stepTime {
+// newSaturatedGate returns the gate of a process with one processor, whose core has no idle time.
+func newSaturatedGate() *Gate {
+	gate := NewGate()
+	gate.views.limiter.processorCount = 1
+	gate.WatchSaturation(func() bool { return true })
+	return gate
+}
+
+// coldViewModel is a core that serves 100 views a second in order of arrival, each after a round trip of 80 ms. Its queue
+// has no bound.
+type coldViewModel struct {
+	gate       *Gate
+	random     *rand.Rand
+	startTimes []time.Time
+}
+
+func (model *coldViewModel) offerViews(viewsPerSecond float64, duration time.Duration) (timelyCount, refusedCount int) {
+	const stepTime, stepsPerView, roundTrip = time.Millisecond, 10, 80 * time.Millisecond
+	for stepIndex := range duration / stepTime {
 		time.Sleep(stepTime)
-		*backlog = max(*backlog-stepTime, 0)
-		gate.ObserveSample(eventloop.Sample{JobQueueTime: max(*backlog-viewTime, 0) / 2})
-		switch {
-		case random.Float64() >= viewsPerSecond*stepTime.Seconds():
-		case !gate.AdmitColdView(workclass.NewCold, 8<<20) || *backlog > maxQueueDelay:
-			gate.RecordViewOutcome(ViewRefused)
+		if stepIndex%stepsPerView == 0 && len(model.startTimes) > 0 && time.Since(model.startTimes[0]) >= roundTrip {
+			latency := time.Since(model.startTimes[0])
+			if latency <= 200*time.Millisecond {
+				timelyCount++
+			}
+			model.startTimes = model.startTimes[1:]
+			model.gate.AddViewerFetches(-1)
+			model.gate.RecordColdStart(latency - roundTrip)
+		}
+		if model.random.Float64() >= viewsPerSecond*stepTime.Seconds() {
+			continue
+		}
+		if model.gate.AddViewerFetches(1); model.gate.AdmitColdView(workclass.NewCold) {
+			model.startTimes = append(model.startTimes, time.Now())
+		} else {
+			model.gate.AddViewerFetches(-1)
+			model.gate.RecordRefusedView()
 			refusedCount++
-		case *backlog > 200*time.Millisecond:
-			gate.RecordViewOutcome(ViewLate)
-			*backlog += viewTime
-		default:
-			gate.RecordViewOutcome(ViewTimely)
-			*backlog += viewTime
-			timelyCount++
 		}
 	}
 	return timelyCount, refusedCount
 }
 
 func TestOverloadedGatewayAdmitsWhatItsCoresServeInTime(t *testing.T) {
-	for _, viewsPerSecond := range []float64{40, 60} {
+	for _, viewsPerSecond := range []float64{200, 300} {
 		synctest.Test(t, func(t *testing.T) {
-			gate, random, backlog := NewGate(), rand.New(rand.NewPCG(1, 2)), new(time.Duration)
-			gate.WatchSaturation(func() bool { return true })
-			offerColdViews(gate, random, backlog, viewsPerSecond, 15*time.Second)
-			if timelyCount, _ := offerColdViews(gate, random, backlog, viewsPerSecond, 30*time.Second); timelyCount < 30*20*8/10 {
-				t.Errorf("viewsPerSecond=%g timelyCount=%d, expected 80%% of 600", viewsPerSecond, timelyCount)
+			model := coldViewModel{gate: newSaturatedGate(), random: rand.New(rand.NewPCG(1, 2))}
+			model.offerViews(viewsPerSecond, 5*time.Second)
+			if timelyCount, _ := model.offerViews(viewsPerSecond, 10*time.Second); timelyCount < 900 {
+				t.Errorf("viewsPerSecond=%g timelyCount=%d, expected 900 of 1000", viewsPerSecond, timelyCount)
 			}
-			offerColdViews(gate, random, backlog, 10, 5*time.Second)
-			if _, refusedCount := offerColdViews(gate, random, backlog, 10, 10*time.Second); refusedCount > 0 {
+			model.offerViews(80, 5*time.Second)
+			if _, refusedCount := model.offerViews(80, 10*time.Second); refusedCount > 0 {
 				t.Errorf("viewsPerSecond=%g: refusedCount=%d from 5 s after the overload on", viewsPerSecond, refusedCount)
 			}
 		})
 	}
 }
 
-func TestLateViewsAloneRefuseNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate()
-		gate.WatchSaturation(func() bool { return true })
-		for index := range 1000 {
-			time.Sleep(10 * time.Millisecond)
-			gate.ObserveSample(eventloop.Sample{JobQueueTime: time.Second})
-			if !gate.AdmitColdView(workclass.NewCold, 8<<20) || !gate.AdmitColdView(workclass.Batch, 8<<20) {
-				t.Fatalf("index=%d was refused", index)
+func TestLongJobQueueStartsAnOverloadOnlyWithManyFetchesAndNoIdleCore(t *testing.T) {
+	for _, testCase := range []struct {
+		fetchCount                   int
+		isSaturated, expectsOverload bool
+	}{{minJobBacklogCount, true, true}, {minJobBacklogCount - 1, true, false}, {1000, false, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := newSaturatedGate()
+			gate.WatchSaturation(func() bool { return testCase.isSaturated })
+			gate.AddViewerFetches(testCase.fetchCount)
+			for range 200 {
+				time.Sleep(5 * time.Millisecond)
+				gate.ObserveSample(eventloop.Sample{JobQueueTime: 100 * time.Millisecond})
 			}
-			gate.RecordViewOutcome(ViewLate)
-		}
-	})
+			if isAdmitted := gate.AdmitColdView(workclass.NewCold); isAdmitted == testCase.expectsOverload {
+				t.Errorf("testCase=%+v isAdmitted=%t", testCase, isAdmitted)
+			}
+		})
+	}
+}
+
+func TestSmallMissIsRefusedWithoutACallOnlyAmongColdOnes(t *testing.T) {
+	for hotCount, expectedRefusalCount := range map[int]int{1: maxRefusalCount, 3: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := newSaturatedGate()
+			for range 100 {
+				gate.RecordColdStart(0)
+				gate.RecordRefusedView()
+			}
+			for range hotCount {
+				gate.RecordHotMiss()
+			}
+			gate.AddViewerFetches(minFetchLimit)
+			refusalCount := 0
+			for range 2 * maxRefusalCount {
+				if gate.IsLimitingColdViews() && !gate.AdmitSmallMiss(1) {
+					refusalCount++
+				}
+			}
+			if refusalCount != expectedRefusalCount {
+				t.Errorf("hotCount=%d refusalCount=%d expectedRefusalCount=%d", hotCount, refusalCount, expectedRefusalCount)
+			}
+		})
+	}
 }
 
 func TestOverloadedGatewayQueuesNoNewViewAndStartsNoBatchRead(t *testing.T) {
@@ -84,7 +131,7 @@ func TestOverloadedGatewayQueuesNoNewViewAndStartsNoBatchRead(t *testing.T) {
 		startOverload(gate)
 		startedAt := time.Now()
 		err := runCold(t.Context(), gate, Operation{Priority: wire.PriorityNew}, func() error { return nil })
-		if !errors.Is(err, wire.ErrOverloaded) || time.Since(startedAt) > 0 || gate.AdmitColdView(workclass.Batch, 1) {
+		if !errors.Is(err, wire.ErrOverloaded) || time.Since(startedAt) > 0 || gate.AdmitColdView(workclass.Batch) {
 			t.Errorf("err=%v waitTime=%v, expected a refusal at once, also of a batch read", err, time.Since(startedAt))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

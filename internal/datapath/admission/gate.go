@@ -7,6 +7,7 @@ package admission
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -33,6 +34,7 @@ type Gate struct {
 func NewGate() *Gate {
 	gate := &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow(), batchWindow: newWindow()}
 	gate.batchWindow.precedingWindow = &gate.coldWindow
+	gate.views.limiter.processorCount = runtime.GOMAXPROCS(0)
 	gate.isSaturated = func() bool { return false }
 	for _, class := range []workclass.Class{workclass.Hot, workclass.Started, workclass.Upload, workclass.Batch} {
 		gate.pacers[class] = NewPacer(class, gate.getViewersDelay)

@@ -71,7 +71,7 @@ func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 	gate.controllerMutex.Lock()
 	defer gate.controllerMutex.Unlock()
 	now := gate.readClock()
-	gate.addJobSample(now, sample.JobQueueTime)
+	gate.addJobSample(sample.JobQueueTime)
 	hitCount := gate.hitCount.Swap(0)
 	for class := range gate.reservedHits {
 		reserved := &gate.reservedHits[class]
@@ -155,7 +155,7 @@ func (gate *coreGate) RegisterMetrics(registerer prometheus.Registerer) {
 		Name: "coralreel_admission_scheduling_delay_seconds", Help: "Recent mean wait for a core, or 0 without hot reads.",
 	}, func() float64 { return gate.getViewersDelay().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "coralreel_admission_overloaded", Help: "1 while a tenth of this gateway's cold views are refused, so that none is queued.",
+		Name: "coralreel_admission_overloaded", Help: "1 while this gateway refuses cold views instead of queueing them.",
 	}, func() float64 {
 		if gate.IsOverloaded() {
 			return 1

@@ -4,15 +4,12 @@ import (
 	"errors"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
-	// lateStartMargin is the latency of a first chunk, beyond one round trip between regions, that is close to its limit.
-	lateStartMargin = 100 * time.Millisecond
 	// A batch read's rebuild signals congestion after batchQueueingDelay, long before that of a viewer does. Its bytes
 	// get time besides, at batchBytesPerSecond.
 	batchQueueingDelay  = 60 * time.Millisecond
@@ -45,26 +42,29 @@ func (machine *Machine) admitColdView() bool {
 		return true
 	}
 	machine.isColdStart = !request.IsBatch
-	return machine.driver.AdmitColdView(admission.GetClass(request), request.Range.GetSizeBytes()+int64(request.FollowingChunks)*videoid.ChunkBytes)
+	return machine.driver.AdmitColdView(admission.GetClass(request))
 }
 
 // AdmitColdView implements driver.
-func (fetch *Fetch) AdmitColdView(class workclass.Class, sizeBytes int64) bool {
-	return fetch.fetcher.options.Gate.AdmitColdView(class, sizeBytes)
+func (fetch *Fetch) AdmitColdView(class workclass.Class) bool {
+	return fetch.fetcher.options.Gate.AdmitColdView(class)
 }
 
 // recordViewOutcome follows the end of a fetch. A timeout is no refusal, because a fault may have caused it.
 func (fetch *Fetch) recordViewOutcome() {
 	machine, gate := &fetch.machine, fetch.fetcher.options.Gate
+	if !fetch.isForViewer {
+		return
+	}
+	gate.AddViewerFetches(-1)
 	switch err := machine.answer.Err; {
+	case !machine.isColdStart && err == nil && machine.isRefusable() && !machine.isRouteCold():
+		gate.RecordHotMiss()
 	case !machine.isColdStart:
 	case isRefusal(err) && !errors.Is(err, ErrStartTimeout):
-		gate.RecordViewOutcome(admission.ViewRefused)
-	case err != nil:
-	case fetch.loop.GetTime()-machine.startedAt > fetch.GetCrossRegionRoundTrip(machine.getGroup())+lateStartMargin:
-		gate.RecordViewOutcome(admission.ViewLate)
-	default:
-		gate.RecordViewOutcome(admission.ViewTimely)
+		gate.RecordRefusedView()
+	case err == nil:
+		gate.RecordColdStart(fetch.loop.GetTime() - machine.startedAt - fetch.GetCrossRegionRoundTrip(machine.getGroup()))
 	}
 }
 

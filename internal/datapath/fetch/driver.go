@@ -84,7 +84,7 @@ type driver interface {
 	// ReserveMemory moves the reservation of the first chunk to queue. Unless that is granted, applyGrant follows.
 	ReserveMemory(queue memoryQueue) (isGranted bool)
 	// AdmitColdView is that of admission.Gate.
-	AdmitColdView(class workclass.Class, sizeBytes int64) bool
+	AdmitColdView(class workclass.Class) bool
 	// ReserveBytes is the admission of a transfer between regions. Unless it is granted, applyGrant follows.
 	ReserveBytes(operation admission.Operation) (isGranted bool)
 	// ReleaseBytes ends that transfer or its wait.

@@ -31,6 +31,7 @@ type Fetch struct {
 
 	// Calls, inspections and memory waits are detached when the machine ends. The answer waits for these two.
 	isVerifying, isTicketQueued bool
+	isForViewer                 bool // The gate counts the fetch.
 	isCanceled                  bool
 	// hasJobPanicked belongs to the verification job. A fetch that has panicked is never pooled.
 	hasPanicked, hasJobPanicked bool

@@ -99,6 +99,9 @@ func (fetcher *Fetcher) StartFetch(loop *eventloop.Loop, goal *Goal, receiver Re
 	fetch.loop = loop
 	fetch.receiver = receiver
 	fetch.isCanceled = false
+	if fetch.isForViewer = goal.Role == RoleGateway && !goal.Request.IsBatch; fetch.isForViewer {
+		fetcher.options.Gate.AddViewerFetches(1)
+	}
 	fetch.runCallerStep(func() {
 		fetch.machine.resetGoal(loop.GetTime(), goal)
 		fetch.advanceMachine()

@@ -402,7 +402,7 @@ func (fake *fakeDriver) GetSlowLatency(node clustermap.NodeIndex) time.Duration 
 func (fake *fakeDriver) LacksCores() bool                        { return fake.lacksCores }
 func (fake *fakeDriver) RefundRetry()                            { fake.tokenCount-- }
 func (fake *fakeDriver) ReleaseBytes(error)                      { fake.ticketCount-- }
-func (*fakeDriver) AdmitColdView(workclass.Class, int64) bool    { return true }
+func (*fakeDriver) AdmitColdView(workclass.Class) bool           { return true }
 func (*fakeDriver) IsLinkMeasured(clustermap.NodeIndex) bool     { return true }
 func (*fakeDriver) GetCrossRegionRoundTrip(uint32) time.Duration { return remoteRoundTrip }
 func (*fakeDriver) OpenBatch() (_, _ time.Duration)              { return 0, 0 }
