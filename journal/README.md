@@ -130,6 +130,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Checksums in the S3 index](s3-index-checksums.md)
 - [The speed of the S3 index](s3-index-speed.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
+- [Resumable uploads, their callbacks and the keys of upload URLs](resumable-uploads.md)
 - [Control plane](control-plane.md)
 - [Changing settings without a restart](cluster-settings.md)
 - [Audit lines, token names and parallel deletes](audit-lines.md)
