@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/control/controller/controltest"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 func TestClusterCommandPlansThenApplies(t *testing.T) {
@@ -63,4 +66,17 @@ func TestClusterCommandPlansThenApplies(t *testing.T) {
 	run(exitFailure, `"north-1"`, withTarget("remove", "north-1")...)
 	run(exitFailure, "have a quorum", withTarget("recover", "--yes")...)
 	run(exitUsage, "--apply with --epoch", withTarget("grow", "--apply")...)
+}
+
+// A leader of release 0.6.0 would ignore the field, and move slots.
+func TestHoldNeedsAFinalizedUpgrade(t *testing.T) {
+	cluster := controltest.StartAtVersion(t, clustermap.MinFormatVersion)
+	client, err := membership.ConnectToRelease(t.Context(), []string{cluster.Nodes["east-0"].AdminURL}, "", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = client.SubmitChange(t.Context(), protocol.ChangeRequest{Add: []protocol.NewNode{cluster.DescribeNode("east-9", "east")}, Hold: true})
+	if err == nil || !strings.Contains(err.Error(), "finalize the upgrade") {
+		t.Errorf("err=%v, expected a refusal that names the upgrade", err)
+	}
 }
