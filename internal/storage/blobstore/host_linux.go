@@ -42,5 +42,13 @@ func (hostFileSystem) Lock(path string) (io.Closer, error) {
 		}
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return lockedFile{file}, nil
+}
+
+type lockedFile struct{ file *os.File }
+
+// Close unlocks first, because a child process shares the open file, and so its lock, between its fork and its exec.
+func (locked lockedFile) Close() error {
+	err := unix.FcntlFlock(locked.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
+	return errors.Join(err, locked.file.Close())
 }
