@@ -15,6 +15,14 @@ const (
 
 func (loop *Loop) hasReadyClients() bool { return loop.poller != nil && !loop.poller.clients.isEmpty() }
 
+// CountReadyClients returns the number of clients that wait behind the current event.
+func (loop *Loop) CountReadyClients() int {
+	if loop.poller == nil {
+		return 0
+	}
+	return loop.poller.clients.getLength()
+}
+
 func (loop *Loop) handleClients() {
 	turnReadySince := loop.readySince
 	for servedCount := 0; ; servedCount++ {

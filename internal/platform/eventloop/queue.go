@@ -10,6 +10,8 @@ type queue[Element any] struct {
 
 func (queue *queue[Element]) isEmpty() bool { return queue.firstIndex == len(queue.elements) }
 
+func (queue *queue[Element]) getLength() int { return len(queue.elements) - queue.firstIndex }
+
 func (queue *queue[Element]) getFirst() Element { return queue.elements[queue.firstIndex] }
 
 // getPrefix returns at most maxLength elements, which are valid until the next change.

@@ -17,8 +17,9 @@ const (
 	MaxLoopBodyBytes = 32 << 10
 	// maxPipelinedCount bounds the requests of one connection in one turn.
 	maxPipelinedCount = 16
-	// minAbandonedQueueTime is the wait after which a client that has closed its side has given up. One that only
-	// half-closes after its request does so at once, and gets its response unless the node is overloaded.
+	// A client that has closed its side has given up, and its request is not read, if it has waited for
+	// minAbandonedQueueTime and minFloodCount others wait too. Otherwise it may only have half-closed.
+	minFloodCount         = 64
 	minAbandonedQueueTime = time.Second
 )
 
@@ -41,7 +42,7 @@ func (connection *connection) HandleSocket(loop *eventloop.Loop) {
 	}
 	connection.isBusy = true
 	connection.socket.isOnLoop = true
-	if loop.GetQueueTime() >= minAbandonedQueueTime && connection.socket.connection.HasHangUp() {
+	if loop.GetQueueTime() >= minAbandonedQueueTime && loop.CountReadyClients() >= minFloodCount && connection.socket.connection.HasHangUp() {
 		connection.writer.isClosing = true
 		connection.applyOutcome(loop, ReadDeclined)
 		return
