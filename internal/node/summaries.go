@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/core/routing"
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/summary"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // startSummaries precedes the first request. The summaries outlive ctx, because they report that the node drains.

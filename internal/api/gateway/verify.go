@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 const verificationSuffix = "/verification"

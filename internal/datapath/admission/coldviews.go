@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // viewGate shares a viewLimiter. The atomic fields serve the paths that take no lock.

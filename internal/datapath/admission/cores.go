@@ -3,7 +3,7 @@ package admission
 import (
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 const (

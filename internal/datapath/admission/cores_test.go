@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // runTurn lets duration pass, in which a loop serves hitCount hits after queueTime.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // Otherwise the retries of popular misses keep a node with an empty cache overloaded, even below its peak.

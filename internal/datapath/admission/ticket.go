@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // A few large videos a second fill a core without any backlog on the loops. So all of a transfer but its first chunk

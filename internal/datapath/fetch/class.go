@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 

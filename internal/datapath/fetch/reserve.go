@@ -1,9 +1,9 @@
 package fetch
 
 import (
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // ticketTask takes the gate's decision on a ticket that has waited.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 

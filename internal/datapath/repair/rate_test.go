@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 func TestNewRateAppliesToWaitingWork(t *testing.T) {

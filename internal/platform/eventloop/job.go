@@ -1,6 +1,6 @@
 package eventloop
 
-import "github.com/coralreel/coralreel/internal/core/workclass"
+import "github.com/coralreel/coralreel/internal/platform/workclass"
 
 // Job runs RunOffLoop on a worker, and then RunOnLoop. The worker owns the job's fields and buffers until then.
 type Job interface {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 

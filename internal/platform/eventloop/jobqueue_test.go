@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 func TestJobsLeaveInOrderOfClassAndThenOfArrival(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/workclass"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/workclass"
 )
 
 // receiver consumes the input of a connection. loop is nil in a job.
