@@ -68,7 +68,7 @@ type segmentScrub struct {
 	volume      *volume
 	number      uint32
 	recordCount int
-	suspects    []Key // They are dead or corrupt.
+	suspects    []Key // They may be corrupt.
 }
 
 // verifyScannedRecords returns ErrCorrupt if it may have missed a record.
@@ -90,7 +90,10 @@ func (scrub *segmentScrub) verifyScannedRecords(file *sharedFile) (err error) {
 			err = payload.verifyBlocks(scanner, volume.buffers, transferBytes)
 		}
 		if errors.Is(err, ErrCorrupt) && !errors.Is(err, errFileDamaged) {
-			scrub.suspects, err = append(scrub.suspects, record.Key), nil
+			var entry locations // The erased source of a move is no reason to read its copy.
+			if entry, err = volume.appendPartialEntry(nil, &record.ID, 1<<record.Kind); entry.findLiveBytes(at) > 0 {
+				scrub.suspects = append(scrub.suspects, record.Key)
+			}
 		} else if err == nil {
 			scrub.recordCount++
 		}
