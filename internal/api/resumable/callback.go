@@ -59,7 +59,6 @@ func (upload *upload) deliverCallback() error {
 	upload.mutex.Unlock()
 	sendErr := service.sendCallback(state.ID.ID, state.Reference)
 	upload.mutex.Lock()
-	result := service.metrics.deliveredCallbacks
 	if sendErr != nil {
 		if service.ctx.Err() != nil {
 			return sendErr
@@ -72,12 +71,11 @@ func (upload *upload) deliverCallback() error {
 			return sendErr
 		}
 		service.options.Logger.Error("an upload's callback is dropped", "video", state.ID.GetLabel(), "reference", state.Reference, "error", sendErr)
-		result = service.metrics.droppedCallbacks
+		service.metrics.droppedCallbacks.Inc()
 	}
 	if err := upload.saveRecord(func(state *record) { state.HasCallbackEnded = true }); err != nil {
 		return err
 	}
-	result.Inc()
 	service.metrics.pendingCallbacks.Dec()
 	return nil
 }

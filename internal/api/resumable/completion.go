@@ -156,7 +156,6 @@ func (upload *upload) finishCompletion(err error) {
 		service.metrics.completedUploads.Inc()
 		upload.countPendingCallback()
 	} else if !errors.Is(err, errTerminated) && service.ctx.Err() == nil {
-		service.metrics.failedCompletions.Inc()
 		service.options.Logger.Debug("cannot complete a resumable upload yet", "upload", GetLabel(upload.files.key), "error", err)
 	}
 	upload.completionRetry.recordOutcome(err, maxCompletionDelay)

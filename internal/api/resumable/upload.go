@@ -208,7 +208,6 @@ func (upload *upload) appendPieces(request *wire.ResumableRequest) error {
 		return err
 	})
 	upload.writtenAt = time.Now()
-	upload.service.metrics.receivedBytes.Add(float64(upload.position.Offset - request.Offset))
 	upload.completeIfWhole()
 	return err
 }
@@ -238,7 +237,6 @@ func (upload *upload) terminate() error {
 	if err != nil {
 		return err
 	}
-	upload.service.metrics.terminatedUploads.Inc()
 	upload.scheduleMaintenance(time.Now())
 	return upload.eraseDataIfEnded()
 }
