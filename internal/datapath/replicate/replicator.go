@@ -75,7 +75,7 @@ type Replicator struct {
 // NewReplicator returns a Replicator, and registers its handlers.
 func NewReplicator(options Options) *Replicator {
 	replicator := &Replicator{
-		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: encodingBudgetBytes}, maxPassBytes: maxPassBytes,
+		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: MaxBatchBytes}, maxPassBytes: maxPassBytes,
 		largeFragments: semaphore.NewWeighted(maxPassBytes), promotionLimit: newRestoreLimit(), repairLimit: newRestoreLimit(),
 		promotionCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "coralreel_promotions_total", Help: "Cold videos that this owner promoted in its region.",

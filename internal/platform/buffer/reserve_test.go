@@ -3,7 +3,7 @@ package buffer
 import "testing"
 
 func TestReserveReusesOnlyAFreeBufferWithinItsLimit(t *testing.T) {
-	reserve := Reserve{MaxBytes: 4096}
+	reserve := Reserve{MaxBytes: 4000}
 	kept := reserve.Get(3000).Retain()
 	kept.Release()
 	if reserve.Get(1000) == kept {
