@@ -147,7 +147,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store opens a disk only once", storeDirectory + "host_linux.go",
-			"unix.F_OFD_SETLK", "unix.F_SETLK",
+			"unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}", "unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}",
 			"TestDiskAtTwoPathsOpensOnce",
 		},
 		{
