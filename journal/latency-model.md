@@ -159,6 +159,8 @@ A replica's holder is a candidate here, because a cold video has no replica. **T
 
 ## What remains
 
+[The nodes' use of the model](slow-peers.md) has since taken the first three steps.
+
 A cold p99 of 200 ms needs all three of the first steps, because each alone delays more than 1% of the reads beyond it.
 
 1. **The resolver.** `SelectRotatingResolver` gives each node all small rebuilds for 64 ms, and skips only one that is late by the owner's own records. It should rank with a `Source` that pings and summaries feed.

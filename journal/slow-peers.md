@@ -2,4 +2,80 @@
 
 ## Problem
 
-With a changing fifth of the nodes starved, cold p99 was 365 to 393 ms against a target of 200. Does feeding the model on the nodes remove the waits for the resolver, the owner and the remote holders, and at what cost in CPU time?
+With a changing fifth of 48 nodes starved, cold p99 was 352 to 393 ms against a target of 200, and 154 on healthy nodes. [The trace](latency-model.md#where-the-slowest-cold-reads-wait) blamed
+the resolver, the wait for the owner, and remote holders. A node knew a peer only as late or not, and had a second count for resolvers with a memory of a minute.
+
+## Design
+
+Each node has one `latency.Model` per region, with a source per peer and a shared mean per machine. It replaces the late score, the counters of late resolvers and `deferSlowHolders`.
+
+| Decision | Reason | Instead of |
+| --- | --- | --- |
+| Samples are the small calls that a peer answers by itself: replica reads and shard messages of kilobyte videos, heat reports, and proposals between candidates | They exist already, and heat reports reach an avoided node too | Probes, which are messages |
+| Such a read is not canceled | Its reply gives the true duration, and costs no more than the cancellation | The age at the hedge, which is barely above the limit |
+| A larger read gives only the plan's verdict, which does not decay for 10 s | The plan knows slow start and the link's queue. A quiet node has no other evidence | Scaling its duration |
+| A slow sample weighs a quarter, and others an eighth | A node has about ten samples of a neighbor per second, and a client hundreds | One weight |
+| A node that a summary lists as slow is marked slow | A gateway rarely calls a node of another cell, and nobody calls an avoided remote holder | Own samples only |
+| A rebuild's duration has a second model, with a half-life of 8 s | It includes the holders' delays, so it must be compared with other rebuilds, and must not move hot reads | One mean for both |
+| A slow owner is skipped only for a video of one chunk | It may still name another resolver to a gateway that asks it first, and that second rebuild must be cheap | Skipping it for all videos |
+| A first stall does not skip the owner | `TestOwnerThatWaitsForCoreCausesNoSecondRebuild` | Its present silence, which the rotation does use |
+| One or two spare shards while any holder is slow | A resolver reads other regions for 64 ms per second, so each of 16 resolvers meets a newly starved holder before it knows | Always, which costs a healthy cluster a disk read in 15 |
+
+The alternatives were rejected by reasoning. By the same kind of estimate, two spares hide nearly every holder that has just become slow; one and three were not run.
+
+## Results
+
+48 nodes shared 7 cores at 24,000 small reads/s, with `--slow-share 0.2` as a script and a node killed. Two clusters ran side by side on a 32-core guest. Each cell is one run of 60 s.
+
+| Build | Cold p99 | Hot p99, worst window | Cold reads that the client hedged | µs per read |
+| --- | --- | --- | --- | --- |
+| Before (`ec316bed`), seed 1 | 352 ms | 7.4 ms | 3.4% | 139 |
+| The model for the resolver, the owner and the holders, seeds 1 to 3 | 217, 217, 215 | 7.4 to 7.6 | 1.3 to 1.6% | 137 to 138 |
+| Also no token for replacing a slow holder, spares despite a starved holder's backlog, and summaries that always count, seed 3 | 170 | 7.9 | 0.8% | 142 |
+| **Also one local batch per period, and the 10 s of a verdict,** seed 3 | **168** | 7.5 | 0.7% | 140 |
+| The same while the host withheld five times as much CPU time, seeds 1 and 2 | 215, 213 | 37, 26 | 1.5, 1.8% | 153 |
+| Healthy nodes: before; the second row's build | 154; 154 | 7.4; 7.4 | 0.03% | 128; 129 |
+
+The three changes of the third row were not measured apart. A temporary build logged each fetch of over 197 ms, of about 72,000 cold reads in a run:
+
+| The fetch waited for | Second row, two runs | Fourth row | Busy host, two runs |
+| --- | --- | --- | --- |
+| Shard holders | 554, 485 | 5 | 22, 19 |
+| A starved resolver | 195, 259 | 218 | 143, 236 |
+| The candidates | 141, 115 | 65 | 104, 109 |
+| Its own starved gateway | 58, 54 | 46 | 50, 66 |
+
+In the fourth row, two thirds of the rest began within 1.5 s of a change of the starved nodes. On the busy host the fetches were late about as rarely, so the rest of that tail arose outside them.
+
+In the simulation, with two of each region's ten nodes starved, none of 300 cold reads took 200 ms in three runs, and no video was rebuilt twice (`TestColdReadsMeetTheirLimitWithStarvedNodes`).
+
+## Demotion
+
+A verification asked only the holders that were responsive at that moment, and a starved node is unresponsive whenever it stops for 280 ms. Two such holders failed the release with `stripe_not_durable`.
+They also dropped the video from the schedule, which restarted its timers. Now only a holder that is down does either, and the verification's second pass waits for the others. This was not run on real processes.
+
+## Messages between nodes
+
+The target was 1.2 per read among 240 nodes, from 1.65. **It is not met.** A resolver there has about ten rebuilds per period, below the 24 from which its local holders got one message instead of two. That limit is now three.
+One census then counted 0.20 `ReadShards` per read instead of 0.24, and 1.62 messages in all. Its host was so busy that 7% of the reads failed, so it is only an indication.
+
+| Remaining, per read | Messages | What would remove them |
+| --- | --- | --- |
+| `ReadChunks` | 0.59 | Clients that enter at a holder, as with play URLs |
+| `ReadShards` | 0.41 | Longer batches, for which a cold read has no time |
+| `ReportHeat` | 0.19 | A call without a response would save half, but that response is now a sample |
+| The transport's pings | 0.11 | Pinging a resolver 20 ms later. A read with a paused resolver then took 255 to 265 ms in the simulation, above its limit of 250, so it was undone (commit b0657f01) |
+| The watch of the links | 0.07 | A later detection of a cut |
+
+## Wrong guesses
+
+- **That a rebuild which knows its slow holders asks for others.** Each replacement took a token of the retry budget, which holds 32 and is refunded a round trip later. By calculation, a period of 26 rebuilds needs about 50.
+  The simulation had too few rebuilds per batch to show that.
+- **That a node's own samples should overrule a summary.** It has one to three per second of a peer that it avoids, so the mean of a starved one kept falling below the limit.
+- **That a half-life of 2 s suits every sample.** A node with one large read in 8 s forgot a slow holder between any two (`TestSlowHolderIsSkippedForItsPeriod`).
+
+## What remains
+
+- A newly starved resolver keeps its periods for about half a second. It could tell its callers at its first late timer.
+- A hot miss that waits for a slow holder still sends an interim response. Without one the client would blame a healthy gateway, which hedges that holder itself after about 15 ms.
+- Real-size videos have not been run with this fault.
