@@ -47,6 +47,13 @@ The three changes of the third row were not measured apart. A temporary build lo
 
 In the fourth row, two thirds of the rest began within 1.5 s of a change of the starved nodes. On the busy host the fetches were late about as rarely, so the rest of that tail arose outside them.
 
+The standard mix at its peak costs the same. `8f6d636f` and `18fc434f` alternated at 128,000 reads/s on 8 cores, with a node killed. The runs had 40 s of warm-up and lasted 20 s, so no mix was steady.
+
+| Build | µs per read | Cold p99 | Hot p99, worst window |
+| --- | --- | --- | --- |
+| Before | 59, 58, 51 | Over 1% failed, 213, 150 ms | 103, 19, 10 ms |
+| After | 60, 57, 55 | 248, 182, 158 | 26, 15, 13 |
+
 In the simulation, with two of each region's ten nodes starved, none of 300 cold reads took 200 ms in three runs, and no video was rebuilt twice (`TestColdReadsMeetTheirLimitWithStarvedNodes`).
 
 ## Demotion
