@@ -263,6 +263,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Membership and placement
 
 - [`cluster add` counted one host as two machines](membership/added-node-split-a-host.md)
+- [A node crashed when a region was rebuilt](membership/summary-root-called-a-newer-node.md)
 - [Removing a cell](membership/cell-cannot-be-removed.md)
 - [Cells filled unevenly if uploads entered at few nodes](membership/cells-fill-by-gateway.md)
 - [A drain waited for a full node outside the move](membership/drain-with-full-primary.md)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -89,11 +90,24 @@ func (c cluster) stopAtEnd() {
 		if output, err := c.tryCommand("dev", "down"); err != nil {
 			c.Errorf("stop the cluster: %v\n%s", err, output)
 		}
+		c.printPanics()
 	})
 	c.Cleanup(stop)
 	if deadline, hasDeadline := c.Deadline(); hasDeadline {
 		timer := time.AfterFunc(time.Until(deadline)-10*time.Second, stop)
 		c.Cleanup(func() { timer.Stop() })
+	}
+}
+
+// printPanics shows the crash of a process, which a test otherwise sees only as a node that does not answer.
+func (c cluster) printPanics() {
+	pattern := regexp.MustCompile(`(?m)^(panic|fatal error): (.*\n){1,20}`)
+	paths, _ := filepath.Glob(filepath.Join(c.directory, "logs", "*.log"))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		if trace := pattern.Find(content); trace != nil {
+			c.Logf("log=%s has a crash:\n%s", filepath.Base(path), trace)
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ type regionLink struct {
 // exchangeSummaries sends own to one node of each other region, and does not wait for the answers.
 func (state *rootState) exchangeSummaries(service *Service, view peer.View, own *wire.RegionSummary) {
 	for region := range state.links {
-		regionNodes := service.GetRanker().GetRegionNodes(region)
+		regionNodes := service.getRankerOfMap(view.Map).GetRegionNodes(region)
 		if region == view.Region || len(regionNodes) == 0 {
 			continue
 		}

@@ -73,7 +73,7 @@ func (service *Service) getTimeUntilTakeover(view peer.View) time.Duration {
 	}
 	summary, rank := service.getSummary(view.Region), 0
 	isLast := root == view.Self || findCondition(&summary, view.Self) != routing.Healthy
-	for _, node := range service.GetRanker().GetRegionNodes(view.Region) {
+	for _, node := range service.getRankerOfMap(view.Map).GetRegionNodes(view.Region) {
 		if node != root && (isLast || node < view.Self && findCondition(&summary, node) == routing.Healthy) {
 			rank++
 		}

@@ -85,7 +85,12 @@ func (service *Service) RecordRead(id videoid.ID, start, end int64) {
 
 // GetRanker returns the Ranker of the current map.
 func (service *Service) GetRanker() *routing.Ranker {
-	ranker, clusterMap := service.ranker.Load(), service.Network.GetView().Map
+	return service.getRankerOfMap(service.Network.GetView().Map)
+}
+
+// getRankerOfMap is for a caller that holds a view, because a newer map can have nodes that the view lacks.
+func (service *Service) getRankerOfMap(clusterMap *clustermap.Map) *routing.Ranker {
+	ranker := service.ranker.Load()
 	if ranker == nil || ranker.Map != clusterMap {
 		ranker = routing.NewRanker(clusterMap)
 		service.ranker.Store(ranker)
