@@ -80,7 +80,7 @@ of the device into `EIO`, but a direct read returns the block layer's own errno,
 | --- | --- |
 | Add `ENODATA` | `EILSEQ` from dm-integrity, or the timeout of a drive that retries a sector, still fails the volume, although a buffered read of the same sector costs one record |
 | Every errno is a bad sector | A transport that fails twice between two successful probes, or a misaligned request, costs an intact record |
-| **Repeat every failed read, and classify the second error** | Chosen. `isRangeError` lists 9 errnos. The other 9 of `blk_errors` fail the volume, and `ENOMEM` and `ENOSPC` are shortages |
+| **Repeat every failed read, and classify the second error** | Chosen. `IsRangeError` lists 9 errnos. The other 9 of `blk_errors` fail the volume, and `ENOMEM` and `ENOSPC` are shortages |
 
 `EBADE` is both the checksum error of ZFS and a reservation conflict. The probe tells them apart, because a conflict fails every read.
 `TestOnlyRangeErrorIsBadSector` and `TestTransientReadErrorCostsNothing` run with all 18.

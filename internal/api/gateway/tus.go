@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/coralreel/coralreel/internal/api/resumable"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -111,6 +112,9 @@ func parseByteCount(request *http.Request, name string) (int64, error) {
 func parseUploadMetadata(text string) (contentType string, err error) {
 	if len(text) > maxMetadataBytes {
 		return "", newRequestError(http.StatusBadRequest, "Upload-Metadata is too long: sizeBytes=%d maxBytes=%d", len(text), maxMetadataBytes)
+	}
+	if !utf8.ValidString(text) { // The upload's record would change it.
+		return "", newRequestError(http.StatusBadRequest, "Upload-Metadata must be UTF-8: text=%.100q", text)
 	}
 	values := map[string]string{}
 	for pair := range strings.SplitSeq(text, ",") {

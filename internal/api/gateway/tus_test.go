@@ -132,6 +132,7 @@ func TestTusCreationIsValidated(t *testing.T) {
 		{[]string{"Upload-Length: 1", "Upload-Concat: partial"}, 400, "Upload-Concat"},
 		{[]string{"Upload-Length: 1", "Upload-Metadata: a ?"}, 400, "Base64"},
 		{[]string{"Upload-Length: 1", "Upload-Metadata: a,a"}, 400, "distinct"},
+		{[]string{"Upload-Length: 1", "Upload-Metadata: caf\xe9 YQ=="}, 400, "UTF-8"},
 		{[]string{"Upload-Length: 1", "Upload-Metadata: " + strings.Repeat("a", maxMetadataBytes+1)}, 400, "too long"},
 		{[]string{"Upload-Length: 1", "Upload-Metadata: type YXBwbGljYXRpb24vdm5kLmNvcmFscmVlbC5zMy1leHRlbnQ="}, 400, "S3"},
 	} {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	uploadpath "github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/partialfile"
 )
 
@@ -24,7 +25,11 @@ const (
 	maxCompletionDelay = time.Minute
 )
 
-var errTerminated = errors.New("the upload was terminated")
+var (
+	errTerminated = errors.New("the upload was terminated")
+	// errBadSector ends the upload, because bytes that are sent again would be written to the same sector.
+	errBadSector = errors.New("the file of the upload has a bad sector")
+)
 
 // completeIfWhole starts a completion if the upload has all bytes and lacks one.
 func (upload *upload) completeIfWhole() {
@@ -60,6 +65,8 @@ func (body wholeBody) Read(buffer []byte) (int, error) {
 	byteCount, err := body.Reader.Read(buffer)
 	if errors.Is(err, io.EOF) && body.GetPosition().Offset != body.sizeBytes {
 		err = shortBodyError{body.GetPosition()}
+	} else if blobstore.IsRangeError(err) {
+		err = fmt.Errorf("%w: %w", errBadSector, err)
 	}
 	return byteCount, err
 }
@@ -151,6 +158,8 @@ func (upload *upload) finishCompletion(err error) {
 	shortBody, isShort := errors.AsType[shortBodyError](err)
 	if isShort {
 		upload.position, upload.isScanned = shortBody.position, true
+	} else if errors.Is(err, errBadSector) {
+		upload.markLost(err)
 	}
 	if err == nil {
 		service.metrics.completedUploads.Inc()

@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/partialfile"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -90,7 +90,7 @@ func (service *Service) readRecords(path string) (map[string]record, error) {
 		switch state, err := (uploadFiles{service.fileSystem, path, key}).readRecord(); {
 		case err == nil:
 			records[key] = state
-		case errors.Is(err, errCorruptRecord) || errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, errCorruptRecord) || blobstore.IsRangeError(err) || errors.Is(err, fs.ErrNotExist):
 			service.options.Logger.Error("a resumable upload is lost", "upload", GetLabel(key), "error", err)
 		default:
 			return nil, err
@@ -120,6 +120,18 @@ func (service *Service) findUpload(directories []*directory, key string) *upload
 	return nil
 }
 
+// hasKey also searches the volumes that have failed.
+func (service *Service) hasKey(key string) bool {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	for _, searched := range service.directories {
+		if searched.uploads[key] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // createUpload does nothing if the key has an upload.
 func (service *Service) createUpload(directories []*directory, request *wire.ResumableRequest) error {
 	created, err := service.admitUpload(directories, request)
@@ -145,7 +157,7 @@ func (service *Service) createUpload(directories []*directory, request *wire.Res
 func (service *Service) admitUpload(directories []*directory, request *wire.ResumableRequest) (*upload, error) {
 	service.creationMutex.Lock()
 	defer service.creationMutex.Unlock()
-	if service.findUpload(directories, request.Key) != nil {
+	if service.hasKey(request.Key) {
 		return nil, nil
 	}
 	state := record{
@@ -180,7 +192,7 @@ func (service *Service) admitUpload(directories []*directory, request *wire.Resu
 }
 
 func (service *Service) createDirectory(created *directory) error {
-	if created.exists {
+	if _, err := service.fileSystem.Stat(created.path); err == nil && created.exists { // A replaced disk lacks it.
 		return nil
 	}
 	err := service.fileSystem.MkdirAll(created.path, 0o700)

@@ -114,7 +114,7 @@ func (upload *upload) scheduleNextTask() {
 // hasEnded reports whether the upload needs its bytes no more. A terminated one that has an ID is still completed.
 func (upload *upload) hasEnded() bool {
 	state := &upload.record
-	return state.isCompleted() || upload.hasExpired() || !upload.hasData || state.IsTerminated && !state.hasID()
+	return state.isCompleted() || upload.hasExpired() || upload.isLost || !upload.hasData || state.IsTerminated && !state.hasID()
 }
 
 func (upload *upload) eraseDataIfEnded() error {

@@ -33,6 +33,8 @@ import (
 const (
 	// directoryScanInterval is how soon the uploads of a volume that joins late are loaded without a request.
 	directoryScanInterval = 10 * time.Second
+	// openingTimeout is how long after a start a volume that is still opening may have the upload of an unknown key.
+	openingTimeout = 5 * time.Minute
 	// closeTimeout keeps a stalled disk from holding up a shutdown.
 	closeTimeout = 5 * time.Second
 	// maxCompletionCount leaves most of the gateway's uploads to the plain ones.
@@ -50,6 +52,7 @@ type Cluster interface {
 type Disks interface {
 	GetFileSystem() vfs.FS
 	ListHealthyDirectories() []string
+	HasOpeningVolume() bool
 	ReserveFileBytes(directory string, byteCount int64, exists bool) (release func(), err error)
 	CheckFileBytes(directory string, byteCount int64) error
 }
@@ -77,6 +80,7 @@ type Service struct {
 	options     Options
 	fileSystem  vfs.FS
 	metrics     *metrics
+	startedAt   time.Time
 	callbackURL atomic.Pointer[string]
 	// completionSlots and callbackSlots are semaphores.
 	completionSlots, callbackSlots chan struct{}
@@ -96,7 +100,7 @@ type Service struct {
 func Start(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	service := &Service{
-		options: options, fileSystem: options.Disks.GetFileSystem(), directories: map[string]*directory{},
+		options: options, fileSystem: options.Disks.GetFileSystem(), startedAt: time.Now(), directories: map[string]*directory{},
 		completionSlots: make(chan struct{}, maxCompletionCount), callbackSlots: make(chan struct{}, maxCallbackCount),
 	}
 	service.metrics = newMetrics(options.Registerer)
@@ -168,6 +172,7 @@ func newRefusal(status int, format string, arguments ...any) error {
 
 var (
 	errClosed  = errors.New("the node of the upload is stopping")
+	errOpening = errors.New("a disk of the node is still opening, and may have the upload")
 	errUnknown = newRefusal(http.StatusNotFound, "the upload is unknown, has expired, or was lost with its disk: start a new one")
 )
 
@@ -190,9 +195,15 @@ func (service *Service) serveStep(request *wire.ResumableRequest, response *wire
 	if !IsKey(request.Key) {
 		return errUnknown
 	}
+	// This precedes the listing, so that a volume which joins meanwhile is in one of the two.
+	isOpening := time.Since(service.startedAt) < openingTimeout && service.options.Disks.HasOpeningVolume()
 	directories, err := service.loadDirectories()
 	if err != nil {
 		return err
+	}
+	isNewKey := request.Step == wire.ResumableCreate && request.KeyExpiresAt == 0
+	if isOpening && !isNewKey && service.findUpload(directories, request.Key) == nil {
+		return errOpening
 	}
 	if request.Step == wire.ResumableCreate {
 		if err := service.createUpload(directories, request); err != nil {

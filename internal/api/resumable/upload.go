@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/partialfile"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -36,6 +38,8 @@ type upload struct {
 	record    record
 	isRemoved bool
 	hasData   bool
+	// isLost says that the bytes are unreadable, or were on a disk that has been replaced.
+	isLost bool
 	// releaseSpace may be nil.
 	releaseSpace func()
 	// position is unknown after a start until isScanned.
@@ -71,13 +75,21 @@ func (upload *upload) serveStep(request *wire.ResumableRequest, response *wire.R
 	case wire.ResumableEnd:
 		upload.waitForCompletion()
 	}
+	if request.Step != wire.ResumableAppend && upload.hasData {
+		if _, err := upload.files.fileSystem.Stat(upload.files.getPath(recordSuffix)); errors.Is(err, fs.ErrNotExist) {
+			upload.markLost(upload.files.wrapError("find the record", err))
+		}
+	}
 	if err := upload.checkAvailable(); err != nil {
 		return err
 	}
 	if request.Step == wire.ResumableTerminate {
 		return upload.terminate()
 	}
-	if err := upload.scanData(); err != nil {
+	if err := upload.scanData(); blobstore.IsRangeError(err) && !upload.record.hasID() {
+		upload.markLost(err)
+		return errUnknown
+	} else if err != nil {
 		return err
 	}
 	switch request.Step {
@@ -120,11 +132,20 @@ func (upload *upload) waitForCompletion() {
 	}
 }
 
+// markLost frees the upload's space, and lets its client start again.
+func (upload *upload) markLost(cause error) {
+	if !upload.isLost {
+		upload.isLost = true
+		upload.service.options.Logger.Error("a resumable upload is lost", "upload", GetLabel(upload.files.key), "error", cause)
+		upload.scheduleMaintenance(time.Now())
+	}
+}
+
 func (upload *upload) hasExpired() bool { return !time.Now().Before(upload.record.ExpiresAt) }
 
 func (upload *upload) checkAvailable() error {
 	switch {
-	case upload.isRemoved:
+	case upload.isRemoved || upload.isLost && !upload.record.isCompleted():
 		return errUnknown
 	case upload.record.IsTerminated:
 		return newRefusal(http.StatusGone, "the upload was terminated")

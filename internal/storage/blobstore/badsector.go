@@ -19,10 +19,10 @@ const maxBadSectorCount = 1024
 // counts as corrupt, and compaction of its segment finds the other records in that sector.
 var errBadSector = fmt.Errorf("bad sector: %w", errFileDamaged)
 
-// isRangeError reports whether the cause of err can be confined to the range that was read. A buffered read returns
+// IsRangeError reports whether the cause of err can be confined to the range that was read. A buffered read returns
 // EIO for every error of the device, but a direct one returns the errno of blk_errors in Linux's block/blk-core.c.
 // The errnos of that table that are absent here describe the request, the transport or the whole device.
-func isRangeError(err error) bool {
+func IsRangeError(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return slices.Contains([]syscall.Errno{
 		syscall.EIO,
@@ -70,7 +70,7 @@ func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) 
 // WriteAt implements vfs.File. The kernel reads a page before it overwrites a part of it.
 func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
 	byteCount, err := file.File.WriteAt(data, offset)
-	if isRangeError(err) {
+	if IsRangeError(err) {
 		pageOffset := offset % pageBytes // After a failed append, only these bytes of the page are within the file.
 		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, errBadSector) {
 			return byteCount, readErr
@@ -108,7 +108,7 @@ func (file *checkedFile) retryRead(buffer []byte, offset int64, firstErr error) 
 		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, firstErr, err)
 	}
 	byteCount, err := file.File.ReadAt(buffer, offset)
-	if !isRangeError(err) {
+	if !IsRangeError(err) {
 		return byteCount, err
 	}
 	if probeErr := tracker.probeDisk(); probeErr != nil {

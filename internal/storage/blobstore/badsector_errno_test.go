@@ -14,9 +14,9 @@ import (
 )
 
 // runForDiskErrnos covers blk_errors of Linux, apart from its two shortages, and the checksum errors of file systems.
-func runForDiskErrnos(t *testing.T, run func(t *testing.T, errno syscall.Errno, isRangeError bool)) {
+func runForDiskErrnos(t *testing.T, run func(t *testing.T, errno syscall.Errno, IsRangeError bool)) {
 	t.Parallel()
-	for isRangeError, errnos := range map[bool][]syscall.Errno{
+	for IsRangeError, errnos := range map[bool][]syscall.Errno{
 		true: {
 			unix.EIO, unix.ENODATA, unix.EILSEQ, unix.EREMOTEIO, unix.ETIMEDOUT, unix.ETIME,
 			unix.EBADMSG, unix.EUCLEAN, unix.EBADE,
@@ -27,13 +27,13 @@ func runForDiskErrnos(t *testing.T, run func(t *testing.T, errno syscall.Errno, 
 		},
 	} {
 		for _, errno := range errnos {
-			t.Run(unix.ErrnoName(errno), func(t *testing.T) { run(t, errno, isRangeError) })
+			t.Run(unix.ErrnoName(errno), func(t *testing.T) { run(t, errno, IsRangeError) })
 		}
 	}
 }
 
 func TestOnlyRangeErrorIsBadSector(t *testing.T) {
-	runForDiskErrnos(t, func(t *testing.T, errno syscall.Errno, isRangeError bool) {
+	runForDiskErrnos(t, func(t *testing.T, errno syscall.Errno, IsRangeError bool) {
 		for _, isDiskDead := range []bool{false, true} {
 			disk, records := diskmodel.New(), storetest.NewRecords(0, 2, blobstore.KindFragment, 20_000)
 			disk.BadSectorErrno = errno
@@ -45,7 +45,7 @@ func TestOnlyRangeErrorIsBadSector(t *testing.T) {
 				disk.SetDeadDirectory("/data/capacity")
 			}
 			err := harness.Verify(records[0].Key)
-			if isRangeError && !isDiskDead {
+			if IsRangeError && !isDiskDead {
 				storetest.ExpectError(t, err, blobstore.ErrCorrupt)
 				storetest.ExpectRecords(t, harness, records[1])
 				harness.expectFailedVolumeCount(0)

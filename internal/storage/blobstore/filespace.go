@@ -1,6 +1,15 @@
 package blobstore
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// HasOpeningVolume reports whether a volume that was late at the start is still absent from ListHealthyDirectories.
+func (store *DiskStore) HasOpeningVolume() bool {
+	return slices.ContainsFunc(store.volumes.Load().volumes, func(volume *volume) bool { return errors.Is(volume.checkHealthy(), ErrOpening) })
+}
 
 // ReserveFileBytes keeps records out of byteCount bytes of the volume at directory, for the caller's own files. It fails with
 // ErrFull unless half of the volume's space for replicas holds them and the other pending bytes. It does not refuse files that

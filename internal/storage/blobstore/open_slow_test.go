@@ -41,8 +41,11 @@ func TestStartDoesNotWaitForFrozenOrSlowVolume(t *testing.T) {
 				}))
 			})
 			harness.waitUntilFailedCount(t, 1)
+			wasOpening := harness.HasOpeningVolume()
 			resume()
-			harness.waitUntilFailedCount(t, 0)
+			if harness.waitUntilFailedCount(t, 0); !wasOpening || harness.HasOpeningVolume() {
+				t.Errorf("wasOpening=%t isOpening=%t, expected true and false", wasOpening, harness.HasOpeningVolume())
+			}
 			storetest.ExpectRecords(t, harness, fragments...)
 		})
 	}

@@ -40,6 +40,9 @@ func (disk *Disk) GetFileSystem() vfs.FS {
 // ListHealthyDirectories implements resumable.Disks.
 func (disk *Disk) ListHealthyDirectories() []string { return []string{"/"} }
 
+// HasOpeningVolume implements resumable.Disks.
+func (disk *Disk) HasOpeningVolume() bool { return false }
+
 // ReserveFileBytes implements resumable.Disks.
 func (disk *Disk) ReserveFileBytes(_ string, byteCount int64, exists bool) (func(), error) {
 	if disk.IsFull.Load() && !exists {
