@@ -1,6 +1,7 @@
 # Blocks, and deletes that can be undone
 
 The protocol is designed and model-checked. **The product does not have it yet**, and the last section is the plan.
+An [independent check](independent-check-of-resumable-uploads.md#the-design-of-blocking) found six assumptions that the plan must still meet.
 
 ## Problem
 
