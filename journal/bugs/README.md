@@ -303,6 +303,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Growth and the Dead region runbook did not work as written](membership/small-cluster-growth-formed-no-cell.md)
 - [Two repairs to full receivers waited for each other](membership/two-full-receivers-waited-for-each-other.md)
 - [An added node that had not started counted as a failed machine](membership/unstarted-node-takes-candidate-slots.md)
+- [A new node was committed as a replacement](membership/proposal-from-before-the-registration.md)
 
 ## Controllers
 

@@ -76,6 +76,9 @@ type IdentityProposal struct {
 	DiskID uint64 `json:"disk_id"`
 	// ReplacedEpoch is the Node.DiskEpoch of the proposer's map. Any other commit voids the proposal.
 	ReplacedEpoch Epoch `json:"replaced_epoch,omitempty"`
+	// RegisteredDiskID is the Node.DiskID of the proposer's map. A registration voids the proposal too, because it may tell the
+	// proposer that its disks are the node's first.
+	RegisteredDiskID uint64 `json:"registered_disk_id,omitempty"`
 	// IsReplacement is DiskIdentity.NeedsCatchUp.
 	IsReplacement bool `json:"is_replacement,omitempty"`
 }
@@ -83,7 +86,7 @@ type IdentityProposal struct {
 // ProposeIdentity returns the proposal that the disks of node with identity make under m, or nil.
 func (m *Map) ProposeIdentity(node NodeIndex, identity DiskIdentity) *IdentityProposal {
 	entry := &m.Nodes[node]
-	proposal := &IdentityProposal{DiskID: identity.ID, ReplacedEpoch: entry.DiskEpoch, IsReplacement: identity.NeedsCatchUp()}
+	proposal := &IdentityProposal{DiskID: identity.ID, ReplacedEpoch: entry.DiskEpoch, RegisteredDiskID: entry.DiskID, IsReplacement: identity.NeedsCatchUp()}
 	isCommitted := entry.HasIdentity() && entry.DiskID == identity.ID && entry.DiskEpoch >= identity.CommittedAt
 	if isCommitted || m.GetIdentityStatus(node, identity) == IdentitySuperseded || !m.AcceptsProposal(node, *proposal) {
 		return nil
@@ -97,6 +100,9 @@ func (m *Map) AcceptsProposal(node NodeIndex, proposal IdentityProposal) bool {
 		return false
 	}
 	entry := &m.Nodes[node]
+	if !entry.HasIdentity() && proposal.RegisteredDiskID != entry.DiskID {
+		return false
+	}
 	return proposal.DiskID != 0 && proposal.ReplacedEpoch == entry.DiskEpoch && (proposal.IsReplacement || !entry.HasIdentity()) &&
 		!entry.IsJoining && entry.State != StateRemoved
 }

@@ -78,3 +78,16 @@ func TestCommitOfAReplacementRaisesOnlyTheVersionsOfItsGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestRegistrationVoidsAnEarlierProposal(t *testing.T) {
+	identity := clustermap.DiskIdentity{ID: 7, Origin: clustermap.OriginReplacement}
+	before := placementtest.CreateMap(t, 3, 3)
+	registered := before.Clone()
+	registered.Nodes[0].DiskID = identity.ID
+	if registered.AcceptsProposal(0, *before.ProposeIdentity(0, identity)) {
+		t.Error("a proposal from before the registration is accepted")
+	}
+	if proposal := registered.ProposeIdentity(0, identity); proposal == nil || !registered.AcceptsProposal(0, *proposal) {
+		t.Errorf("proposal=%+v under the registration is not accepted", proposal)
+	}
+}

@@ -81,7 +81,8 @@ func (table *GroupTable) ConfirmMap(view peer.View) {
 	defer table.mutex.Unlock()
 	if table.stored.IsReplaced && table.epoch >= view.Epoch {
 		table.stored.IsReplaced = false
-		if !table.isJoining {
+		// Pending disks acknowledge nothing, so a map that no peer had yet may still register them. Their commit clears the ID.
+		if !table.isJoining && view.GetIdentityStatus() != clustermap.IdentityPending {
 			table.stored.ReplacedDiskID = 0
 		}
 		if view.GetIdentityStatus() == clustermap.IdentityPending && table.identity.CommittedAt == 0 && table.identity.ProposedAt == 0 {
