@@ -50,12 +50,16 @@ func TestOrderingAgainstModel(t *testing.T) {
 	t.Parallel()
 	var candidates []blobstore.Record
 	for index, record := range newBucketFragments(0, 8, 1) {
-		for variant, payloadBytes := range []int{smallOrderedBytes, 2 * smallOrderedBytes, 100} {
+		for variant, payloadBytes := range []int{3 * smallOrderedBytes / 2, 2 * smallOrderedBytes, 100} {
+			if variant == 2 && index >= 2 {
+				break // More small fragments would put the mean size below smallOrderedBytes.
+			}
 			record.Payload = storetest.NewRecord(index, blobstore.KindFragment, payloadBytes).Payload
 			record.Fragment, record.Profile = uint8(variant/2), uint32(variant)
 			candidates = append(candidates, record)
 		}
 	}
+	slices.Reverse(candidates) // rapid prefers permutations that change little.
 	rapid.Check(t, func(t *rapid.T) {
 		harness := newMemoryHarness(t, func(options *blobstore.Options) {
 			options.OnLoss = func(keys []blobstore.Key) { t.Errorf("lostKeyCount=%d, expected none", len(keys)) }
