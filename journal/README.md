@@ -173,6 +173,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [An independent check of public certificates, the player, wide heads and summaries](independent-check-of-direct-delivery.md)
 - [An independent check of the fence, replaced disks and repair](independent-check-of-fence-and-repair.md)
 - [An independent check of resumable uploads, the list token and the design of blocking](independent-check-of-resumable-uploads.md)
+- [An independent check of ordered logs](independent-check-of-ordered-logs.md)
 
 ## Runs
 
