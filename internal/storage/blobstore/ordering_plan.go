@@ -4,8 +4,9 @@ import "slices"
 
 const (
 	// A run is a sequence of fragments that are adjacent both in CompareLogOrder and in the log, so one seek reads them.
-	// It is short below minRunBytes, whose transfer takes as long as two seeks.
-	minRunBytes = 3 << 20
+	// It is long from minRunBytes, whose transfer takes as long as two seeks, or from minRunLength fragments, so that
+	// small ones are not copied again and again.
+	minRunBytes, minRunLength = 3 << 20, 8
 	// minMergedRunCount consecutive short runs are worth a rewrite.
 	minMergedRunCount = 4
 	// Fragments with a smaller mean size stay as they are: their dead copies would start compactions.
@@ -56,7 +57,7 @@ func planOrderingSteps(fragments []storedFragment) (steps [][]storedFragment) {
 		var mergedLength, runCount, longRunLength int
 		var mergedBytes int64
 		for mergedLength < len(fragments) && longRunLength == 0 {
-			if length, sizeBytes := measureRun(fragments[mergedLength:]); sizeBytes >= minRunBytes {
+			if length, sizeBytes := measureRun(fragments[mergedLength:]); sizeBytes >= minRunBytes || length >= minRunLength {
 				longRunLength = length
 			} else {
 				mergedLength, mergedBytes, runCount = mergedLength+length, mergedBytes+sizeBytes, runCount+1
