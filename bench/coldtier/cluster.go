@@ -76,7 +76,7 @@ func (c *cluster) runDev(ctx context.Context, subcommand string, targets ...stri
 }
 
 func (c *cluster) create(ctx context.Context) (err error) {
-	if c.directory, err = os.MkdirTemp("/dev/shm", "coldtier"); err != nil {
+	if c.directory, err = os.MkdirTemp(c.parentDirectory, "coldtier"); err != nil {
 		return err
 	}
 	c.server = c.servers[0]

@@ -142,7 +142,7 @@ func measureFeed(ctx context.Context, c *cluster) (rows table, err error) {
 		{"view", 0.75, readView},
 		{"view after 256 KiB", 0.75, newSliceReader(videoid.ChunkBytes, func() int64 { return 1 << 40 })},
 	} {
-		cost, err := c.measureReads(ctx, kind.rateScale*c.viewsPerSecond, probeCycle, false, kind.read)
+		cost, err := c.measureReads(ctx, kind.rateScale*c.viewsPerSecond, 2*probeInterval, false, kind.read)
 		if err != nil {
 			return rows, fmt.Errorf("%s: %w", kind.name, err)
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/hex"
@@ -69,7 +70,7 @@ func (writer *libraryWriter) sendRequest(ctx context.Context, method, path strin
 func (writer *libraryWriter) importVideo(ctx context.Context, video *loadgen.Video) error {
 	body := make([]byte, writer.content.GetSizeBytes(video.Index))
 	writer.content.Fill(body, video.Index, 0)
-	fields := videoid.Fields{Group: rand.Uint32N(uint32(groupsPerNode * writer.nodesPerRegion)), SizeBytes: int64(len(body)), CreatedAt: time.Now()}
+	fields := videoid.Fields{Group: rand.Uint32N(uint32(cmp.Or(writer.groupCount, groupsPerNode*writer.nodesPerRegion))), SizeBytes: int64(len(body)), CreatedAt: time.Now()}
 	_, fields.RootDigest = videoid.ComputeManifest(body)
 	for video.ID = (videoid.ID{}); video.ID == (videoid.ID{}) || video.ID.GetBucket() >= writer.bucketCount; video.ID = writer.signer.Issue(fields) {
 		_, _ = cryptorand.Read(fields.Key[:]) // It never fails.

@@ -35,15 +35,15 @@ var scenarios = map[string]scenario{
 }
 
 type options struct {
-	servers                               []string
-	modelPath, logDirectory               string
-	nodesPerRegion, diskCount, videoCount int
-	bucketCount                           int
-	writesPerSecond                       float64
-	settings                              []string
-	slowdown, viewsPerSecond              float64
-	linkBandwidth                         netsim.Bandwidth
-	duration, timeout                     time.Duration
+	servers                                  []string
+	modelPath, logDirectory, parentDirectory string
+	nodesPerRegion, diskCount, videoCount    int
+	groupCount, bucketCount                  int
+	writesPerSecond                          float64
+	settings                                 []string
+	slowdown, viewsPerSecond                 float64
+	linkBandwidth                            netsim.Bandwidth
+	duration, timeout                        time.Duration
 }
 
 // table is a list of names and formatted values.
@@ -110,9 +110,11 @@ func main() {
 	})
 	flag.StringVar(&parsed.modelPath, "model", "bin/harddisk", "`path` of the built ./bench/harddisk")
 	flag.StringVar(&parsed.logDirectory, "logs", "", "new `directory` that keeps the nodes' logs")
+	flag.StringVar(&parsed.parentDirectory, "directory", "/dev/shm", "`directory` for the cluster and the images of its disks")
 	flag.IntVar(&parsed.nodesPerRegion, "nodes", 10, "nodes per region")
 	flag.IntVar(&parsed.diskCount, "disks", 1, "capacity disks per node")
 	flag.IntVar(&parsed.videoCount, "videos", 500, "cold videos of 8.3 MB on average")
+	flag.IntVar(&parsed.groupCount, "groups", 0, "groups that get videos, or 0 for all")
 	flag.IntVar(&parsed.bucketCount, "buckets", videoid.BucketCount, "inventory buckets per group that get videos; few emulate the full ones of a large library")
 	flag.Float64Var(&parsed.writesPerSecond, "writes", 2, "new videos, and then deletes, per second in the scenario writes")
 	flag.Func("set", "`KEY=VALUE` of a setting (repeatable)", func(setting string) error {

@@ -148,6 +148,7 @@ func (c *cluster) describeRepair(measured interval, receivers []string, samples 
 	rows.addRow("per fragment: read seeks; writes; decodes; by the targets", "%.1f; %.2f; %.2f; %.2f", measured.sumUsage(getReadSeeks)/fragmentCount,
 		measured.getIncrease("repaired_records_total")/fragmentCount, measured.getIncrease("repair_decodes_total")/fragmentCount,
 		measured.getIncrease("repair_decodes_total", receivers...)/fragmentCount)
+	rows.addRow("of those read seeks, the probes'", "%.1f", float64(len(measured.disks))*measured.seconds/probeInterval.Seconds()/fragmentCount)
 	rows.addRow("bytes per byte: read; between regions", "%.2f; %.2f", measured.sumUsage(getReadBytes)/repairedBytes, crossingBytes/repairedBytes)
 	for _, role := range []struct {
 		name                 string

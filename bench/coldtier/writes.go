@@ -17,12 +17,14 @@ const (
 	orderedBytesMetric = "storage_ordered_bytes_total"
 	// orderingQuietTime outlasts the pause between two passes. The first pass only counts fragments.
 	orderingQuietTime = 21 * time.Second
-	// probeCycle is a multiple of the 4 s after which each disk is probed, whatever the load.
-	probeCycle = 8 * time.Second
+	// Each disk is probed once per probeInterval, whatever the load.
+	probeInterval = 4 * time.Second
+	// checkpointTime outlasts the checkpoints that follow a start.
+	checkpointTime = 30 * time.Second
 )
 
 func (c *cluster) measureIdleCluster(ctx context.Context) (interval, error) {
-	return c.measureInterval(ctx, func() error { wait.Sleep(ctx, probeCycle); return ctx.Err() })
+	return c.measureInterval(ctx, func() error { wait.Sleep(ctx, 2*probeInterval); return ctx.Err() })
 }
 
 // addCostRows divides the disk work of the interval, less that of idle, by unitCount.
@@ -87,6 +89,8 @@ func measureWrites(ctx context.Context, c *cluster) (rows table, err error) {
 	shape := loadgen.LibraryShape{HotCount: int(c.writesPerSecond * 2 * c.duration.Seconds())}
 	videos := loadgen.NewLibrary(c.library.Seed, c.library.Size, shape, loadgen.Shard{Count: 1}).Videos
 	writer, writerErr := c.newLibraryWriter()
+	_, _ = c.disks.takeUsage(c.slowdown) // The delays start here. The next call reports an error.
+	wait.Sleep(ctx, checkpointTime)
 	idle, err := c.measureIdleCluster(ctx)
 	if err := errors.Join(writerErr, err); err != nil {
 		return nil, err

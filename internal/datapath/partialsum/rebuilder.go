@@ -27,9 +27,9 @@ import (
 )
 
 const (
-	// MaxCallBytes bounds the sums of one call, and so what it reads from each source. It holds the fragments of eight
+	// MaxCallBytes bounds the sums of one call, and so what it reads from each source. It holds the fragments of 14
 	// mean videos at width 9, which a source reads with one seek if they are adjacent.
-	MaxCallBytes = 5 << 20
+	MaxCallBytes = 8 << 20
 	// maxConcurrentCalls applies to one Rebuild.
 	maxConcurrentCalls = 4
 	// maxRelayedBytes bounds the shards that a node reads for the calls that it serves.

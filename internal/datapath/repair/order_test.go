@@ -14,7 +14,7 @@ import (
 func TestBatchesSplitFewBucketsAndTakeLeastRedundantFirst(t *testing.T) {
 	codec := erasure.NewCodec(9)
 	getCodec := func(uint32) *erasure.Codec { return codec }
-	const videoBytes = 15_000_000 // A batch holds five fragments.
+	const videoBytes = 24_000_000 // A batch holds five fragments.
 	var tasks []task
 	for group, bucket := range []struct{ videoCount, margin int }{{2, 11}, {3, 11}, {3, 11}, {7, 11}, {2, 11}, {1, 10}} {
 		for index := range bucket.videoCount {
