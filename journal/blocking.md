@@ -41,7 +41,8 @@ Any two durable sets of nine candidates intersect (`TestRealQuorumsIntersectAsIn
 Its first value is the coordinator's clock, and a refusal returns the promise to exceed. Clocks therefore affect only the number of attempts, and *when* a deletion is due.
 
 Records merge by taking the higher promise and the higher accepted ballot. Any candidate may merge any proposed value at any time, but that is no vote.
-So a failed request may still take effect, but **never after a later request was acknowledged**, which is stronger than the rule of the pins.
+So a request that its coordinator has failed may still take effect, but not after a later one was acknowledged.
+**That does not hold for a request that only its client has given up**, as [the independent check](#open-faults-from-an-independent-check) showed.
 
 ## Reads
 
@@ -53,6 +54,7 @@ So a failed request may still take effect, but **never after a later request was
 | **Holders always send bytes, a candidate adds its record, and only the gateway refuses** | Chosen. No background protocol changes |
 
 - A gateway has a bounded table with the highest record that it has seen of a video, from announcements, histories, responses and lookups.
+- The table keeps a video's entry while the log has its announcement.
 - A new hidden record evicts the video from the cache, cancels its fetches, removes its evidence and voids its running lookup. So a cache hit needs no new check.
 - A gateway refuses on a lookup that it sent within 4 s, and otherwise looks the video up again. So the end of a hiding needs no announcement, and takes at most 5 s.
   A hidden video that is still requested costs each gateway one lookup per 4 s.
@@ -68,11 +70,11 @@ in an isolated region or after a loss beyond the fault budget.
 | Package | Models | States | Guards | CPU time |
 | --- | --- | --- | --- | --- |
 | `spec/deletion/register` | 10, with up to three requests, or two and a fault | 1.8 million in all | 20 | 16 s |
-| `spec/deletion/hiding` | One request with every fault; three without disconnections | 109,478; 113,311 | 17 | 1 s |
+| `spec/deletion/hiding` | One request with every fault; three without disconnections | 110,911; 116,457 | 18 | 1 s |
 
 The times are single runs on a busy machine. [The README](../spec/README.md#blocking-and-retention) has the commands and the assumptions.
 The first register models had 16 million states. Distinct ballots for three requests, and sorting the candidates, removed nine tenths. `-large` searches them without those reductions, and three more:
-18.7 million states, and 3.8 million for three requests of `hiding` with every fault. One run of each found no violation.
+18.7 million states, and 3.9 million for three requests of `hiding` with every fault. One run of each found no violation.
 
 ### Counterexamples to the first design
 
@@ -81,6 +83,7 @@ The first register models had 16 million states. Distinct ballots for three requ
 | `PurgeCountsOnlySynced` | 13 | A new holder that has not caught up acknowledges a purge under the new map. A restore under the old map then gets its votes from the previous holder and others without the tombstone, and answers `204`. Catching up fences the old map, so a purge must wait for it. Only the status is wrong: the video stays erased |
 | `EvidenceOutranksHiding` | 11 | A record is announced before it is durable. The gateway's lookup then finds nothing, and its evidence later clears a stale chunk |
 | `NewCandidateMergesLog` | 11 | A candidate is replaced after that early announcement, and catches up before the record is durable. The log does not announce a ballot twice, so the candidate never stores it |
+| `TableKeepsLoggedRecord` | 8 | Found by the independent check. The gateway evicts an announced record, and fetches from a candidate that has not pulled it yet |
 
 ### Shortcuts that fail
 
@@ -94,6 +97,18 @@ The first register models had 16 million states. Distinct ballots for three requ
 | Catch up on values only | `PullCopiesPromise` | The new holder breaks its predecessor's promise |
 | Catch up at once after a lost record | `PullAfterLossAwaitsTimeout` | The group's version is unchanged, so a running request still counts the lost vote |
 | Continue a request after its `503` | `FailedRequestStops` | An unblock that had failed lifts a later block |
+
+### Open faults from an independent check
+
+[That check](independent-check-of-resumable-uploads.md#the-design-of-blocking) found no two winners within the model, and these faults in its assumptions. **The remedies are not modelled**, and they amend the plan.
+
+| Fault | Remedy |
+| --- | --- |
+| A delete or an unblock waits in a paused node's socket while its client repeats it elsewhere. It then undoes a later restore or block | The Go client reads the ballot, and sends it as a precondition of both. Refuse one if the prepare returns a later change of that field, which needs a ballot per field. A request without a precondition stays exposed, and the manual must say so. Model this first |
+| The `export` of release 0.6.0 records any `410` as a tombstone, and its import then purges a restored video | Leave retained videos out of the default listing, and answer their verification and confirmation with `409`. A delete between the listing and the download remains, so `delete.retention` needs this release's `export` |
+| A coordinator that pauses in a phase counts a vote that was lost meanwhile | Check the 4 s after the last vote of each phase, on a clock that includes suspends |
+| Of 3+3 voters, one slow region decides the median | `DeletedAt` is the latest of the regions' medians |
+| After a loss beyond the budget, a lost restore lets an older deletion erase the video | A round without a read quorum suspends the group's expiries for one retention |
 
 ## Deletes during a region's outage
 
@@ -136,8 +151,8 @@ Paths are under `internal/`. Step 0 takes ten minutes, and both parts then proce
 | --- | --- |
 | `datapath/visibility/{store,persist}.go` | A table by group, without eviction, saved like `pinstore/persist.go` in three values on every volume. Share that code. A full table refuses prepares for new videos with `503`, and never refuses a merge. Remove a record once every candidate has its tombstone |
 | `datapath/visibility/vote.go` | Vote only after the fsync, `AcknowledgeWrites` and the check for a tombstone, in a group that is ready and synced. After a start or a lost value, also require a round that began 5 s later, which exceeds a request's timeout |
-| `datapath/visibility/change.go` | Both phases on `quorumStep`, moved from `pinstore` to `transport/peer`, with `AreReplicasDurable`. Retry a refused ballot with jitter, within 4 s. Check the request's context between the phases. Announce as `storeTombstone` does |
-| `datapath/visibility/expiry.go` | Each second, the first responsive candidate expires its due records in batches, and the others follow 10 s apart. A deletion is due once clocks in two regions say so. `DeletedAt` is the median of the voters' clocks |
+| `datapath/visibility/change.go` | Both phases on `quorumStep`, moved from `pinstore` to `transport/peer`, with `AreReplicasDurable`. Retry a refused ballot with jitter, within 4 s. Check the request's context between the phases, and its timeout after the last vote of each. Announce as `storeTombstone` does |
+| `datapath/visibility/expiry.go` | Each second, the first responsive candidate expires its due records in batches, and the others follow 10 s apart. A deletion is due once clocks in two regions say so. `DeletedAt` is the latest of the regions' median clocks |
 | `datapath/visibility/pull.go`, `repair/{sync,handoff}.go` | Pull beside `pullPins`, with the promises. A failed pull removes its source from the quorum. A previous holder keeps its records until the new one is synced |
 | `datapath/deletion/deleter.go` | From format version 4, count only synced candidates. Refused uploads keep calling it directly |
 | `api/gateway`, `control/settings` | `PUT` and `DELETE` of `/block`, `POST` of `/restore`, `?purge=true`, and `delete.retention`. The delete token permits all. S3 videos always purge. Refuse the requests and the setting until `AllowsFormat(4)`, but handle the messages under any map. Audit lines, metrics and OpenAPI |
@@ -151,7 +166,7 @@ Paths are under `internal/`. Step 0 takes ten minutes, and both parts then proce
 | `datapath/freshness` | The gateway's table, and the four effects of a new hidden record. `RecordLookup` refuses evidence below a hidden ballot that was known at the sending or since |
 | `datapath/deletion/{quorum,lookup,relay}.go`, `localstore/lookup.go` | Merge the answers' records. Unlike a tombstone, a hidden record does not end a lookup before its quorum |
 | `localstore/{read,loopread,heads}.go`, `datapath/{fetch,rebuild,read}` | Attach the record, and pass it on through resolvers. Mark a chunk without a candidate as stale. Refuse before the fetch and before the heat, also for manifests, private URLs and started views |
-| `archive` | An export needs the bytes of blocked videos, so give the admin listener a read that ignores the record. An import writes the block before the video. A retained video is no tombstone in an export |
+| `archive` | An export needs the bytes of blocked videos, so give the admin listener a read that ignores the record, for the admin token only. An import writes the block before the video. A retained video is no tombstone in an export |
 
 **Simulation.** Add the requests to the clients of `TestSeeds`, with a retention of seconds and clock offsets beyond it. The oracle keeps checking a hidden video's durability, and gets three rules:
 no tombstone follows an acknowledged restore without a later delete; reads follow the last acknowledged request after 5 s; and every due video gets a tombstone once faults end.
@@ -160,4 +175,4 @@ Add a directed scenario for each row of the two tables of counterexamples, and o
 **Mutation guards.** `simulation/mutate/visibilityguards.go` gets one for each guard of both models, under the same name.
 
 **History checker.** `tools/checker` records the four requests. `resurrected` also covers hidden videos, and `not_found` a `451` or `410` more than 5 s after the request that ended the hiding.
-A failed request permits both values until the next acknowledged one on its field. The new rule `two_winners` is a `410` from a restore, or a lost video, after an acknowledged restore without a later delete.
+A request that got `503` permits both values until the next acknowledged one on its field. One without an answer and without a precondition permits both for good. The new rule `two_winners` is a `410` from a restore, or a lost video, after an acknowledged restore without a later delete.

@@ -25,6 +25,7 @@ const (
 	ResponseCarriesRecord       Guard = "ResponseCarriesRecord"
 	FragmentsAloneAreStale      Guard = "FragmentsAloneAreStale"
 	GatewayKeepsHighestBallot   Guard = "GatewayKeepsHighestBallot"
+	TableKeepsLoggedRecord      Guard = "TableKeepsLoggedRecord"
 	HidingEvictsCache           Guard = "HidingEvictsCache"
 	HidingCancelsFetch          Guard = "HidingCancelsFetch"
 	HidingRemovesEvidence       Guard = "HidingRemovesEvidence"

@@ -40,6 +40,7 @@ func TestEachOmittedGuardViolatesAnInvariant(t *testing.T) {
 		ResponseCarriesRecord:       HiddenInTime,
 		FragmentsAloneAreStale:      HiddenInTime,
 		GatewayKeepsHighestBallot:   HiddenInTime,
+		TableKeepsLoggedRecord:      HiddenInTime,
 		HidingEvictsCache:           HiddenInTime,
 		HidingCancelsFetch:          HiddenInTime,
 		HidingRemovesEvidence:       HiddenInTime,

@@ -92,6 +92,11 @@ func (model Model) listGatewaySteps() []step {
 			func(current *state) bool { return canFetch(current) && !current.isGatewayIsolated() }, model.sendRebuiltResponse),
 		newStep("gateway receives the response", func(current *state) bool { return current.response != noCopy }, model.receiveResponse),
 		newStep("gateway evicts the video", nil, func(next *state) { next.cache = noCopy }),
+		newStep("gateway evicts the record",
+			func(current *state) bool {
+				return current.loggedBallot == 0 || !model.hasGuard(TableKeepsLoggedRecord)
+			},
+			func(next *state) { next.knownRecord = 0 }),
 		newStep("gateway forgets its evidence", nil, func(next *state) { next.hasEvidence = false }),
 		newStep("gateway sends a lookup", canLookUp, func(next *state) { model.sendLookup(next, next.acknowledgedBallot) }),
 		newStep("gateway sends a lookup that finds the latest request", canLookUp, func(next *state) { model.sendLookup(next, next.startedBallot) }),
