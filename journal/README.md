@@ -68,6 +68,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The cost of a new TLS connection](tls-handshake.md)
 - [AES-GCM in OpenSSL, as an optional build](openssl-cipher.md)
 - [Play URLs, summaries and redirects](play-urls.md)
+- [Fewer passes per byte](passes-per-byte.md)
 - [Proxies, and routing by video](route-by-video.md)
 - [Proxies for a region of 800 nodes](proxies-at-scale.md)
 - [nginx runs in front of HAProxy](nginx-in-front-of-haproxy.md)

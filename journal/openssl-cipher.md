@@ -30,5 +30,7 @@ Two clusters of 12 nodes and width 4 took turns on 4 cores of a busy machine, wi
 
 The last pair was 0.91 and 1.0 GB per CPU-second, with 5.1% and 3.8% of rebuilds. No read failed, no node was killed, and the runs were too short for a steady state.
 
+[Later runs](passes-per-byte.md#against-the-targets) of 30 nodes did not reproduce that gain.
+
 ## What remains
 Each byte is still copied twice around the cipher, into the record and into the batch. Kernel TLS would avoid that.

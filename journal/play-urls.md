@@ -132,8 +132,7 @@ The busiest node served 1.56 times the mean of bytes over 20 s: 2.65 times in th
 
 ## What remains
 
-- Sharing should count requests instead of whole views, because each request saves a handshake. A sample then needs a count of requests.
-- The cold read's passes and the upload's, which are most of the gap to 2.5 GB per CPU-second.
+- The cold read's passes and the upload's, which are most of the gap to 2.5 GB per CPU-second. [A later entry](passes-per-byte.md) has their profiles, and makes sharing count prefetches.
 - A small cold read asks the group's owner first, which is the entry node for only half of the videos.
 - Each private URL, and each read of one, derives its keys again.
 - The ranking ignores the latency that clients see, and a disk that is slow but not stalled.
