@@ -111,7 +111,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
 - [Repair at the speed of the disks and links](repair-at-disk-speed.md)
-- [Ordering each log by bucket: prototyped, not shipped](ordered-logs.md)
+- [Ordering each log by bucket](ordered-logs.md)
+- [The seeks of a demotion and of a delete](seeks-of-writes.md)
 - [Scrubbing by segment](scrub-by-segment.md)
 - [A returning region receives only its fragments](returning-region.md)
 - [Repair rounds and deletion probes that cost by what changed](idle-repair.md)

@@ -32,7 +32,7 @@ Eight disks per node and 600 videos. The region has four disks per node, and the
 | Busy: busiest disk; cores | 44%; 30% | 50%; 55% | 61%; 68% | 64%; 62% |
 | Mostly | One pipeline's latency | The window's growth, then seeks | Seeks | The two inbound links |
 
-No node is late. A large repair of a disk or a machine is bound by 16 seeks per fragment: about 380 MB/s with ten nodes per region, which [ordered logs](ordered-logs.md) would raise.
+No node is late. A large repair of a disk or a machine is bound by 16 seeks per fragment: about 380 MB/s with ten nodes per region, which [ordered logs](#with-ordered-logs) have since raised.
 
 ## Changes, each against the one before
 
@@ -78,11 +78,57 @@ Four disks per node, 12 whole views a second, 140 to 310 views per run. None fai
 | The last slot is reserved for 1 s after a start | 110; 180, and 105; 176 | 141; 222 |
 | For a minute | 96; 190, and 93; 152 | 97; 181 |
 
-That is 1.2 to 1.7 times the control, against a target of 1.5. A start with a head is one read, and it waits for one read of the repair. Loads of at most 1 MiB while views start are the next thing to try.
+That is 1.2 to 1.7 times the control, against a target of 1.5. A start with a head is one read, and it waits for one read of the repair. Loads now take at most 1 MiB while views start.
+
+## With ordered logs
+
+The question was whether [ordered logs](ordered-logs.md) reach 3 seeks, and what binds then. These runs had an idle 32-core guest, 30 nodes with eight disks each, and 1,680 videos in one bucket per group.
+A second, nearly idle cluster shared the guest. Each column is one run, with batches of 8 MiB and `GOMAXPROCS=4` per node. The region's links had 5.6 Gbit/s.
+
+| | Failed disk | Replacement | Replacement | Lost machine | Lost region |
+| --- | --- | --- | --- | --- | --- |
+| Slowdown | 8 | 4 | None | 4 | 4 |
+| Repaired MB | 87 | 905 | 858 | 864 | 8,811 |
+| Half; 90%; last node (s) | 5.6 | 10.3 | 6.6 | 8.1; 8.9; 8.9 | 34.8; 34.8; 34.8 |
+| Limit (s) | 0.4 | 2.3 | 0.5 | 1.2 | 25.2 |
+| MB/s: whole run; from 10% to 90% | 125; 263 | 352; 479 | 131; 170 | 389; 684 | 1,013; 1,220 |
+| Target | 400 | | | 1,200 | 1,300 |
+| Read seeks per fragment; less the probes' | 4.2; 2.0 | 3.1; 2.7 | 2.7; 2.4 | 3.8; 3.4 | 1.8; 1.7 |
+| Sources, s/GB: all; busiest | 144; 3.1 | 122; 1.2 | 118; 1.4 | 134; 1.4 | 34; 0.4 |
+| Targets, s/GB: all; busiest | 15.5; 4.8 | 9.2; 1.7 | 9.7; 1.6 | 21.5; 0.7 | 29.5; 0.5 |
+| Cross-region bytes per byte | 1.00 | 1.00 | 1.00 | 1.01 | 1.66 |
+| Busy: mean disk; busiest disk; cores | 17%; 76%; 7% | 24%; 60%; 30% | 8%; 21%; 55% | 29%; 71%; 36% | 29%; 54%; 30% |
+| Mostly | The busiest target | The busiest target | Not the disks | The busiest source | The inbound links |
+
+| Change, each against the one before | Replacement: seeks; MB/s | Lost machine | Failed disk |
+| --- | --- | --- | --- |
+| Unordered, batches of 5 MiB, one core per node | 14.9; 215 | Not run | Not run |
+| Ordered, and batches that avoid splitting a bucket | 4.4; 300 | 6.5; 300, at 1.35 bytes between regions | 5.6 and 4.0; 112 and 106 |
+| Batches of 8 MiB and four cores per node, not measured apart | 3.1; 352 | 3.8; 389 | 4.2; 125 |
+
+Without a slowdown, unordered logs gave 14.4 seeks twice, and 89 MB/s with one core per node or 138 with four.
+
+Beside 60 views a second, with ordered logs and batches of 5 MiB, a replacement ran at 179 MB/s. Its 1,120 first chunks took 44, 94 and 162 ms at p50, p90 and p99, against 41, 76 and 141 for the control's 706.
+That is 1.15 times, in one run, and no view failed. The control's disks were 21% busy, more than in the runs above, which favors the ratio. The loads of 1 MiB were not measured alone.
+
+### What stands in the way
+
+- **Failed disk.** It had only about 11 buckets, which went to 5 of 7 disks. The targets' 15.5 s/GB, of which 5 are transfer, would allow 450 MB/s if seven disks shared them evenly. A steady rate needs a library ten times larger.
+- **Lost machine.** The busiest source allows 700 MB/s, and the run reached 684. That disk has 2.4 times the mean load, because 120 buckets divide unevenly, and because the receivers' region reads 7 of 16 shards and each other one 4.5.
+  Even loads would allow 1,700 MB/s. Transfer is now two thirds of the sources' time, so fewer seeks would gain little.
+- **Lost region.** From 10% to 90% the inbound links are 87% full. The start and the end take about 6 s together.
+- **Without a slowdown, ordering gained no rate:** 131 against 138 MB/s. The nodes spent 77 to 100 CPU-seconds per GB, the model copies 16 bytes per byte through FUSE, and the round trip weighs four times as much.
+  I did not find which of them binds. So the scaled rates are what the disks allow, and no run has repaired more than 253 MB in a real second.
+
+I first took a plateau of 110 MB/s for the window. A local cluster had given each node one core.
+
+### Spreading a replaced machine's repair
+
+It was not built. A replacement took 10.3 s, and the same loss spread over nine nodes 8.9 s, or 479 against 684 MB/s while steady. Spreading would write every fragment twice.
+And the slots of a machine that stays away already move after `repair.delay`.
 
 ## What remains
 
-- [Ordered logs](ordered-logs.md).
-- A replacement keeps its slots, and is bound by its cell's seeks like moving slots. Spreading it over the cell first would gain nothing until those fall.
 - Sums from both remote regions for a quarter of the fragments would even out the reads: by arithmetic 1.3 times the rate, for 1.5 bytes between regions.
+- A profile of a replacement without a slowdown, on separate machines.
 - A benchmark of a steady rate needs a library of over 50 GB, or disks that compute their content.
