@@ -68,7 +68,16 @@ The class travels as an appended field of the request, which 0.6.0 skips, and no
 On links of 200 Mbit/s, 128 connections scanned with `Priority: u=7` beside three viewers a second. None of 125 viewers was refused or late, against about half in 0.6.0. Their median download took 0.63 s, against 0.24 s without a scan.
 The scan received 5.5 GB in about 50 s. The links deliver roughly 13 videos, or 110 MB, a second. In the simulation of `TestScanFillsTheLinkAndDisplacesNoViewer` the link was 93% full.
 
-For an unmarked crawler, lighter clients are admitted instead of the heavy one being demoted, because the heavy address may be a proxy with many viewers. That rule has only a unit test.
+For an unmarked crawler, lighter clients are admitted instead of the heavy one being demoted, because the heavy address may be a proxy with many viewers.
+These are single runs on a busy machine, with 48 connections from one address, twelve nodes, links of 30 Mbit/s, and 26 to 37 viewers:
+
+| Build | Viewers refused | Refused or late |
+| --- | --- | --- |
+| `ec316bed` | 51% | 57% |
+| The rule only in an overload, which so few refusals seldom start | 45% | 52% |
+| **Also for 9 s after any refusal** | 12% | 85% |
+
+An admitted viewer still waits in the window behind the crawler's started views. Serving that queue by client would fix it, but a resolver does not know the client.
 
 ## Not done
 

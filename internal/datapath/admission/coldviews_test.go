@@ -162,7 +162,7 @@ func TestLightClientsPassAHeavyOneOnlyInAnOverload(t *testing.T) {
 		for ; viewer != crawler; viewer = viewer.Prev() {
 			gate.EndUncachedRead(viewer)
 		}
-		time.Sleep(5 * refusalPeriod)
+		time.Sleep(15 * refusalPeriod)
 		if isAdmitted := gate.BeginUncachedRead(crawler.Next()); isAdmitted || len(gate.clients.readCounts) != 2 {
 			t.Errorf("after the overload: isAdmitted=%t readCounts=%v", isAdmitted, gate.clients.readCounts)
 		}

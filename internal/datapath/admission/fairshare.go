@@ -8,6 +8,10 @@ import (
 // minDominantReadCount is more uncached reads at one gateway than a player has.
 const minDominantReadCount = 4
 
+// minRecentRefusedCount is one refusal after 9 s of decay. A crawler that waits for each response fills the links with
+// too few refusals for an overload.
+const minRecentRefusedCount = 1e-4
+
 // clientTable counts a gateway's uncached reads in progress by the address of their client. The zero value is empty.
 type clientTable struct {
 	mutex      sync.Mutex
@@ -43,10 +47,15 @@ func (table *clientTable) removeRead(address netip.Addr) {
 }
 
 // BeginUncachedRead counts a read of the client at address, until EndUncachedRead. It reports whether that read is
-// admitted without asking any node, because this gateway is overloaded by another client. Such reads displace that
+// admitted without asking any node, because another client causes refusals at this gateway. Such reads displace that
 // client's new views until it has only half of all, and it still gets whatever the others leave.
 func (gate *Gate) BeginUncachedRead(address netip.Addr) (isAdmitted bool) {
-	return gate.clients.addRead(address) && gate.IsOverloaded()
+	if isBelowShare := gate.clients.addRead(address); !isBelowShare {
+		return false
+	}
+	limiter := gate.lockLimiter()
+	defer gate.unlockLimiter()
+	return limiter.isOverloaded() || limiter.refusedCount >= minRecentRefusedCount
 }
 
 // EndUncachedRead follows BeginUncachedRead.
