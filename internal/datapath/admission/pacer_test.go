@@ -69,9 +69,13 @@ func TestRateFindsAnyCapacity(t *testing.T) {
 
 // startViewers returns a gate whose node serves hitsPerSecond until the test ends.
 func startViewers(t *testing.T, hitsPerSecond int, schedulingDelay time.Duration) *Gate {
+	return startViewersWithSaturation(t, hitsPerSecond, schedulingDelay, func() bool { return true })
+}
+
+func startViewersWithSaturation(t *testing.T, hitsPerSecond int, schedulingDelay time.Duration, isSaturated func() bool) *Gate {
 	gate := NewGate()
 	gate.StartPacing(func() time.Duration { return schedulingDelay })
-	gate.WatchSaturation(func() bool { return true })
+	gate.WatchSaturation(isSaturated)
 	var viewers sync.WaitGroup
 	t.Cleanup(viewers.Wait)
 	viewers.Go(func() {
@@ -188,10 +192,9 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 // The scheduling delay stays, as beside other programs, and a client retries without a delay.
 func TestLimitOfLargeViewsEndsWithTheSaturation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := startViewers(t, 100, time.Second)
 		var isSaturated atomic.Bool
 		isSaturated.Store(true)
-		gate.WatchSaturation(isSaturated.Load)
+		gate := startViewersWithSaturation(t, 100, time.Second, isSaturated.Load)
 		var transfers sync.WaitGroup
 		defer transfers.Wait()
 		for range 100 {
