@@ -53,7 +53,7 @@ type batch struct {
 }
 
 // batchSet has the shard reads of one loop's small rebuilds. Those in its own region take no round trip between
-// regions, so in a busy period they wait longer than the remote ones. Hedges leave at the end of their turn.
+// regions, so at a high rate they wait longer than the remote ones. Hedges leave at the end of their turn.
 type batchSet struct {
 	local, remote, hedges   batch
 	interval, localInterval time.Duration
@@ -214,10 +214,12 @@ func (batches *batchSet) startPeriod(roundTrip time.Duration) time.Duration {
 	batches.rebuildCount = 0
 	batches.interval = computeBatchInterval(roundTrip, rebuildCount)
 	batches.localInterval = 0
+	if rebuildCount >= fullRebuildCount/2 {
+		batches.localInterval = min(maxIntervalDivisor*batches.interval, time.Duration(localIntervalShare*float64(roundTrip)))
+	}
 	if rebuildCount < minBusyRebuildCount {
 		return batches.interval / 32
 	}
-	batches.localInterval = min(maxIntervalDivisor*batches.interval, time.Duration(localIntervalShare*float64(roundTrip)))
 	return batches.interval
 }
 

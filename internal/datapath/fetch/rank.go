@@ -36,7 +36,6 @@ func (machine *Machine) rankSources(sources []source) {
 
 // addSpareShards prepares the ranked plan of a small video for slow holders. Where some are known, others are about to become
 // slow, and a hedge would take a second round trip. A spare shard costs a disk read, and so needs spare disks and cores.
-// A starved holder reports a backlog too, so that of the median holder decides.
 func (machine *Machine) addSpareShards(lastRegion int) {
 	plan := &machine.plan
 	var slowSlots, timelySlots clustermap.SlotSet
@@ -48,8 +47,16 @@ func (machine *Machine) addSpareShards(lastRegion int) {
 			slowSlots |= holder.parts
 		}
 	}
-	if slowSlots != 0 && !machine.driver.LacksCores() && machine.getRegionBacklog(machine.region, machine.width/2) == 0 {
+	if slowSlots != 0 && !machine.driver.LacksCores() && machine.hasSpareDiskTime() {
 		plan.spareCount = max(plan.spareCount, min(slowSlots.Count(), maxSpareCount, timelySlots.Count()-plan.requiredCount))
 		plan.maxSlowCount = machine.width / 2
 	}
+}
+
+// hasSpareDiskTime judges by this region's disks. A starved holder reports a backlog too, so that of the median holder decides.
+// Slow disks report theirs late, so a read must also take less than half of the round trip that a spare shard can save.
+func (machine *Machine) hasSpareDiskTime() bool {
+	localLink := machine.driver.EstimateLink(machine.slots[machine.region*machine.width].Node, machine.getShardBytes())
+	return 2*localLink.usualLatency < machine.driver.GetCrossRegionRoundTrip(machine.getGroup()) &&
+		machine.getRegionBacklog(machine.region, machine.width/2) == 0
 }
