@@ -1,7 +1,7 @@
 # An independent check of batch reads, classes of work and the nodes' latency model
 
 A model that wrote none of that code read the changes to the read path since `ec316bed` against [the guarantees](../docs/guarantees.md), and aimed faults at them.
-It found no crash, wrong byte, loss or leak. The findings below cost only time, and none is fixed.
+It found no crash, wrong byte, loss or leak. The findings below cost only time, and only the second is fixed.
 
 ## Found
 
@@ -17,7 +17,7 @@ This is a **simulation**, with one seed: width 4, disks of 50 ms per read, and a
 Sending the reads again at the viewer's class would end the wait, but would move that range across regions twice.
 
 **A scan makes healthy nodes look slow.** `isTimed` and the verdicts do not exclude batch reads, which wait behind every viewer by design. After the three scans above, the gateway took 9, 3 and 4 of its 12 holders for slow.
-By reading, a refused batch read also makes the rotation skip its resolver (`RecordRebuild`).
+By reading, a refused batch read also makes the rotation skip its resolver (`RecordRebuild`). Batch reads now give the model neither samples nor verdicts (`TestBatchReadSaysNothingOfItsHolders`).
 
 **A lighter client's view has no start timeout.** This is from reading only. `BeginUncachedRead` admits it as `PriorityStarted`, for which `fetch.StartTimeout` applies only after a failure, and a refusal is repeated.
 That holds for 9 s or more after any refusal, while one address has half of the uncached reads. Behind two unevenly loaded proxies, the lighter one's views then wait instead of getting `503`.

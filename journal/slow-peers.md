@@ -63,8 +63,8 @@ They also dropped the video from the schedule, which restarted its timers. Now o
 
 ## Messages between nodes
 
-The target was 1.2 per read among 240 nodes, from 1.65. **It is not met.** A resolver there has about ten rebuilds per period, below the 24 from which its local holders got one message instead of two. That limit is now three.
-One census then counted 0.20 `ReadShards` per read instead of 0.24, and 1.62 messages in all. Its host was so busy that 7% of the reads failed, so it is only an indication.
+The target was 1.2 per read among 240 nodes, from 1.65. **It is not met.** A resolver there has about ten rebuilds per period, below the 24 from which its local holders got one message instead of two. With a limit of three,
+one census counted 0.20 `ReadShards` per read instead of 0.24, and 1.62 messages in all. Its host was so busy that 7% of the reads failed, so it is only an indication. That limit was [undone](#slow-disks), and the table is from that census.
 
 | Remaining, per read | Messages | What would remove them |
 | --- | --- | --- |
@@ -73,6 +73,24 @@ One census then counted 0.20 `ReadShards` per read instead of 0.24, and 1.62 mes
 | `ReportHeat` | 0.19 | A call without a response would save half, but that response is now a sample |
 | The transport's pings | 0.11 | Pinging a resolver 20 ms later. A read with a paused resolver then took 255 to 265 ms in the simulation, above its limit of 250, so it was undone (commit b0657f01) |
 | The watch of the links | 0.07 | A later detection of a cut |
+
+## Slow disks
+
+A recorded seed of `TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce` then had a p90 of 1,505 ms, against its limit of 1,500. It **simulates** a sudden overload of disks that take 100 ms per read.
+Other seeds showed that this was no outlier. Each figure is the p90 of ten runs.
+
+| Build | p90 by seed, ms |
+| --- | --- |
+| Before the model | 1,221, 1,223, 1,251, 1,285 |
+| With it | 1,362, 1,366, 1,451, 1,460 |
+| Without the hedge of a slow resolver | 1,415, 1,430, 1,448 |
+| Without samples from shard messages | 1,310, 1,316, 1,436 |
+| Without spare shards | 1,296, 1,438, 1,461 |
+| With the former limit of 24 for one local message | 1,339, 1,349, 1,414 |
+| Both of the last two | 1,210, 1,211, 1,242, 1,286 |
+| **That limit, and spares only while a local read takes under half of the round trip** | 1,188, 1,257, 1,282, 1,292, 1,308, 1,327 |
+
+The probable cause is that both act before any disk has reported a backlog: spares add reads, and later local reads delay the first report. The runs with slow machines above, and those [on 42 machines](tail-on-machines.md), preceded this change.
 
 ## Wrong guesses
 

@@ -62,6 +62,9 @@ func reportMachines(arguments []string, output io.Writer) error {
 		if err != nil {
 			return err
 		}
+		if samples[0].time.After(startTime) { // The kernel's accounts do not start at zero with the samples.
+			return fmt.Errorf("path=%q starts at unixSeconds=%d, after the phase: expected a later --start", path, samples[0].time.Unix())
+		}
 		samplesByName[strings.TrimSuffix(path, samplesExtension)] = samples
 	}
 	summary, err := summarizePhase(samplesByName, startTime)

@@ -51,6 +51,9 @@ func TestReportMachines(t *testing.T) {
 			t.Errorf("output=%q err=%v, expected %q", output.String(), err, expected)
 		}
 	}
+	if err := reportMachines(append([]string{"--start", "998", "--end", "1010"}, paths...), &output); err == nil {
+		t.Error("expected an error for a start before the first sample")
+	}
 	if err := reportMachines(paths, &output); err == nil {
 		t.Error("expected an error without an interval")
 	}

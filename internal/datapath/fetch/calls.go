@@ -104,7 +104,7 @@ func (ended *chunkCall) recordDuration(duration time.Duration) {
 		view.RecordLatency(ended.node, request.Range.GetSizeBytes(), duration)
 	case request.Mode == wire.ReadModeReplica:
 		view.RecordLatency(ended.node, 0, duration)
-	case request.IsCommitted && IsBatched(view.Map, view.Region, request.Range.ID):
+	case request.IsCommitted && !request.IsBatch && IsBatched(view.Map, view.Region, request.Range.ID):
 		view.RecordRebuild(ended.node, group, duration, status == wire.StatusOverloaded)
 	}
 }

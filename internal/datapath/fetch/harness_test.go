@@ -127,6 +127,8 @@ type fakeDriver struct {
 	operations              []admission.Operation
 	ticketCount, tokenCount int // Those that are held.
 	roundCount              int
+	verdictCount            int
+	diskLatency             time.Duration // Beyond the usual millisecond.
 	busySlots               clustermap.SlotSet
 	wrongNodes              []clustermap.NodeIndex
 	wrongFragments          []int
@@ -355,7 +357,7 @@ func (fake *fakeDriver) EstimateLink(node clustermap.NodeIndex, _ int64) linkEst
 	if fake.clusterMap.Nodes[node].Region != 0 {
 		roundTrip = remoteRoundTrip
 	}
-	return linkEstimate{roundTrip, roundTrip + time.Millisecond, roundTrip + health.GetLatencyLimit(time.Millisecond)}
+	return linkEstimate{roundTrip, roundTrip + time.Millisecond + fake.diskLatency, roundTrip + health.GetLatencyLimit(time.Millisecond)}
 }
 
 func (fake *fakeDriver) GetSilenceDuration(node clustermap.NodeIndex) time.Duration {
@@ -410,5 +412,5 @@ func (fake *fakeDriver) GetResolverHealth(node clustermap.NodeIndex) health.Stat
 	return fake.GetHealth(node)
 }
 func (*fakeDriver) RecordBeatenResolver(clustermap.NodeIndex, time.Duration) {}
-func (*fakeDriver) RecordResponse(clustermap.NodeIndex, bool)                {}
+func (fake *fakeDriver) RecordResponse(clustermap.NodeIndex, bool)           { fake.verdictCount++ }
 func (*fakeDriver) RecordFailedRead(clustermap.NodeIndex)                    {}

@@ -326,7 +326,7 @@ func (machine *Machine) receiveParts(now time.Duration, index int, parts cluster
 		machine.driver.RefundRetry()
 	}
 	// A resolver and a parent wait for other nodes, so a late reply is not their fault.
-	if parts != 0 && machine.state != stateDelegate && !replied.isParent && !machine.isTimed() {
+	if parts != 0 && machine.state != stateDelegate && !replied.isParent && !machine.isTimed() && !machine.isBatchRead() {
 		machine.driver.RecordResponse(replied.node, machine.plan.isLate(now, replied))
 	}
 	return machine.plan.receiveParts(now, index, parts)

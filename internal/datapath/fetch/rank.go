@@ -13,9 +13,9 @@ import (
 const maxSpareCount = 2
 
 // isTimed reports whether the replies of disks are so small that their durations compare the nodes. The latency model
-// gets only the plan's verdict on any other.
+// gets only the plan's verdict on any other, and nothing on a batch read, which waits behind every viewer by design.
 func (machine *Machine) isTimed() bool {
-	return machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes && !machine.isBackground()
+	return machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes && !machine.isBackground() && !machine.isBatchRead()
 }
 
 func (machine *Machine) isSlow(node clustermap.NodeIndex) bool {

@@ -87,6 +87,29 @@ func TestSmallRebuildAsksForSpareShardsWhileAHolderIsSlow(t *testing.T) {
 	}
 }
 
+func TestSmallRebuildAsksForNoSpareShardOnSlowDisks(t *testing.T) {
+	fake := newFakeDriver(t, createVideo(t, testWidth, smallVideoBytes))
+	fake.avoidThirdRegion()
+	fake.getHolder(5).isSlow, fake.getHolder(6).isSlow = true, true
+	fake.diskLatency = remoteRoundTrip / 2
+	fake.requireFetch(fake.createRebuildGoal(0, 1), nil, 0, 1, 2, 3, 4, 7, 8)
+}
+
+func TestBatchReadSaysNothingOfItsHolders(t *testing.T) {
+	for sizeBytes, expectedSlots := range map[int][]int{smallVideoBytes: {0, 1, 2, 3, 4, 5, 6}, largeVideoBytes: {0, 1, 2, 3, 4}} {
+		for _, isBatch := range []bool{false, true} {
+			fake := newFakeDriver(t, createVideo(t, testWidth, sizeBytes))
+			fake.avoidThirdRegion()
+			goal := fake.createRebuildGoal(0, 1)
+			goal.Request.IsBatch = isBatch
+			fake.requireFetch(goal, nil, expectedSlots...)
+			if isRecorded := fake.machine.isTimed() || fake.verdictCount > 0; isRecorded == isBatch {
+				t.Errorf("sizeBytes=%d isBatch=%t isTimed=%t verdictCount=%d", sizeBytes, isBatch, fake.machine.isTimed(), fake.verdictCount)
+			}
+		}
+	}
+}
+
 func (fake *fakeDriver) avoidThirdRegion() {
 	for slot := 2 * testWidth; slot < 3*testWidth; slot++ {
 		fake.getHolder(slot).isSlow = true
