@@ -92,6 +92,17 @@ Other seeds showed that this was no outlier. Each figure is the p90 of ten runs.
 
 The probable cause is that both act before any disk has reported a backlog: spares add reads, and later local reads delay the first report. The runs with slow machines above, and those [on 42 machines](tail-on-machines.md), preceded this change.
 
+## The standard mix on healthy machines
+
+With that change and the [classes of work](lasting-overloads.md), `825c42cd` alternated with release 0.6.0 at 132,000 small reads/s on 8 cores, with a node killed. Each run measured 60 s after 60 s, and was steady.
+
+| Release | µs per read | Hot p99 | Cold p99 | Failed hot reads | CPU time that the host withheld |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 54.4, 49.3, 54.0 | 135, 17, 234 ms | Over 1% failed in each | 0.53, 0.03, 0.61% | 71, 72, 95 s |
+| Now | 51.2, 50.5, 52.9 | 11.8, 11.4, 12.8 | 154, 152, 164 ms | None | 89, 12, 20 |
+
+The cost is equal within the noise. The host withheld more from 0.6.0 in two of the pairs, so only the first suggests that this build copes better with that.
+
 ## Wrong guesses
 
 - **That a rebuild which knows its slow holders asks for others.** Each replacement took a token of the retry budget, which holds 32 and is refunded a round trip later. By calculation, a period of 26 rebuilds needs about 50.
