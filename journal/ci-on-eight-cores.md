@@ -20,4 +20,6 @@
 
 All guards take 6 minutes of CPU time, builds included, and each one's test still fails without it. That is one run, on a busy machine. `explore -replay` builds each package of the failed seeds once.
 
-The run that showed this also had a download fail with an unexpected end of file, so the downloads are now retried. No test is.
+All checks then took 46 minutes on eight cores with a warm build cache, of which 20 were those without clusters of processes.
+
+The first run on eight cores also had a download fail with an unexpected end of file, so the downloads are now retried. No test is.

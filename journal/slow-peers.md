@@ -36,7 +36,15 @@ The alternatives were rejected by reasoning. By the same kind of estimate, two s
 | The same while the host withheld five times as much CPU time, seeds 1 and 2 | 215, 213 | 37, 26 | 1.5, 1.8% | 153 |
 | Healthy nodes: before; the second row's build | 154; 154 | 7.4; 7.4 | 0.03% | 128; 129 |
 
-The three changes of the third row were not measured apart. A temporary build logged each fetch of over 197 ms, of about 72,000 cold reads in a run:
+The final build (`aa245399`, with the change for [slow disks](#slow-disks)) then alternated with `ec316bed`, one cluster at a time:
+
+| Seed | Cold p99: before; after | Hot p99, worst window | µs per read | CPU time that the host withheld |
+| --- | --- | --- | --- | --- |
+| 1 | 377; **154** ms | 14.3; 7.5 ms | 159; 120 | 2,698; 281 s |
+| 2 | 373; **164** | 7.2; 7.6 | 122; 124 | 2; 5 |
+| 3 | 344; **160** | 7.3; 7.4 | 122; 128 | 2; 3 |
+
+The rest of this section refers to the first table. The three changes of its third row were not measured apart. A temporary build logged each fetch of over 197 ms, of about 72,000 cold reads in a run:
 
 | The fetch waited for | Second row, two runs | Fourth row | Busy host, two runs |
 | --- | --- | --- | --- |
