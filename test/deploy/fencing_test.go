@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -160,7 +161,19 @@ func TestNodeThatWasReplacedUnderItsAddressStopsServing(t *testing.T) {
 	replacement.Kill()
 	target.Store(&former.RPCAddress)
 	t.Log("the former process has the address again, and its disks lack writes")
-	waitUntilFenced(t, cluster, former, video, "start it with --replace")
+	// It refuses requests if it first gets a map with the replacement's disks, and exits if it first finds itself at the address.
+	hasExited := false
+	testcluster.WaitUntil(t, "the former process refuses a read, or has exited", func() error {
+		response, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: former.URL + "/v1/videos/" + video.ID}, http.StatusServiceUnavailable)
+		hasExited = errors.Is(err, syscall.ECONNREFUSED) && strings.Contains(former.ReadLog(), "after another one has run there: start it with --replace")
+		if hasExited || err == nil && strings.Contains(string(response.Content), "start it with --replace") {
+			return nil
+		}
+		return errors.Join(err, errors.New("it has not asked for --replace"))
+	})
+	if t.Logf("hasExited=%t", hasExited); !hasExited {
+		waitUntilFenced(t, cluster, former, video, "start it with --replace")
+	}
 }
 
 // The former process is paused before the move, and may be the leader. Its replacement has a copy of its directory.
