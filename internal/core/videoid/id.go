@@ -54,6 +54,10 @@ var (
 	ErrInvalid = errors.New("invalid video ID")
 	// ErrDeleted reports that a video has a tombstone.
 	ErrDeleted = errors.New("video is deleted")
+	// ErrRetained reports that a video is deleted with a retention. It has no tombstone, so this does not wrap ErrDeleted.
+	ErrRetained = errors.New("video is deleted, and can be restored until its retention ends")
+	// ErrBlocked reports that a video is blocked.
+	ErrBlocked = errors.New("video is blocked")
 )
 
 // ID is the binary form of a video ID. The zero value sorts before every issued ID.

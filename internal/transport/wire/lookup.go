@@ -1,9 +1,12 @@
 package wire
 
+import "github.com/coralreel/coralreel/internal/core/visibility"
+
 //go:generate go tool msgp -io=false -tests=false -o lookup_gen.go
 
 //msgp:limit arrays:1048576
 //msgp:replace Status with:uint8
+//msgp:replace visibility.Record with:encodedRecord
 //msgp:ignore Freshness
 //msgp:vartuple TombstoneAnswer TombstoneAnswers
 
@@ -27,8 +30,9 @@ func GetFreshness(isCurrent bool) Freshness {
 
 // TombstoneAnswer is one candidate's part in the lookup of one video.
 type TombstoneAnswer struct {
-	Status                  Status // StatusDeleted, StatusOK without a tombstone, or a failure.
-	IsSynced, HasAllVolumes bool   // As in Summary, for the video's group.
+	Status                  Status             // StatusDeleted, StatusOK without a tombstone, or a failure.
+	IsSynced, HasAllVolumes bool               // As in Summary, for the video's group.
+	Visibility              *visibility.Record // The candidate's accepted record, or nil.
 }
 
 // TombstoneAnswers answers ReadTombstones.

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -12,13 +13,22 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z TombstoneAnswer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *TombstoneAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBool(o, z.IsSynced)
 	o = msgp.AppendBool(o, z.HasAllVolumes)
+	if z.Visibility == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*encodedRecord)(z.Visibility).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Visibility")
+			return
+		}
+	}
 	return
 }
 
@@ -59,6 +69,25 @@ func (z *TombstoneAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Visibility = nil
+		} else {
+			if z.Visibility == nil {
+				z.Visibility = new(visibility.Record)
+			}
+			bts, err = (*encodedRecord)(z.Visibility).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Visibility")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -72,8 +101,13 @@ func (z *TombstoneAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z TombstoneAnswer) Msgsize() (s int) {
+func (z *TombstoneAnswer) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	if z.Visibility == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*encodedRecord)(z.Visibility).Msgsize()
+	}
 	return
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
@@ -17,6 +18,7 @@ import (
 //msgp:replace clustermap.SlotSet with:uint64
 //msgp:replace clustermap.NodeIndex with:int32
 //msgp:replace readtrace.Trace with:encodedTrace
+//msgp:replace visibility.Record with:encodedRecord
 //msgp:replace Status with:uint8
 //msgp:replace Freshness with:uint8
 //msgp:vartuple Empty PingRequest PingResponse IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
@@ -126,6 +128,8 @@ type ReadChunksResponse struct {
 	IsPopular           bool             // With HasResolver: the region reads the video so often that no read of it may be shed.
 	Freshness           Freshness        // With StatusOK.
 	Trace               *readtrace.Trace // Nil unless the request has WantsTrace.
+	// Visibility is the highest accepted record that the sender knows of the video, or nil.
+	Visibility *visibility.Record
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }
@@ -151,9 +155,10 @@ type ReadShardsRequest struct {
 
 // ShardResult carries the shards of one ShardRange.
 type ShardResult struct {
-	Status    Status
-	Shards    []byte `msg:",zerocopy,limit=536870912"`
-	Freshness Freshness
+	Status     Status
+	Shards     []byte `msg:",zerocopy,limit=536870912"`
+	Freshness  Freshness
+	Visibility *visibility.Record // A candidate's accepted record, or nil.
 
 	Owner *buffer.Buffer `msg:"-"`
 }
@@ -413,6 +418,7 @@ type Summary struct {
 	Pins       Digest // Of the pin records.
 	// AbortMarkerCount is the number of aborted uploads, each of which has two of the Tombstones.
 	AbortMarkerCount uint32
+	Visibility       Digest // Of the visibility records, with their promises.
 }
 
 // SummarizeRequest asks for summaries.
@@ -482,6 +488,10 @@ type Announcement struct {
 	Reserved bool
 	// HopCounts has, for each of IDs, the number of nodes that it has passed.
 	HopCounts []byte
+	// Hidden has accepted records that hide their videos. They are no deletions, and release 0.6.0 ignores them.
+	Hidden []visibility.Record
+	// HiddenHopCounts is HopCounts for Hidden.
+	HiddenHopCounts []byte
 }
 
 // PullDeletionsRequest asks for the deletions that the responder has logged within AgeMillis, from Cursor on.

@@ -6,6 +6,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -17,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0016 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0016])[:])
@@ -26,6 +27,15 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasGap)
 	o = msgp.AppendBool(o, z.Reserved)
 	o = msgp.AppendBytes(o, z.HopCounts)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hidden)))
+	for za0018 := range z.Hidden {
+		o, err = (*encodedRecord)(&z.Hidden[za0018]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hidden", za0018)
+			return
+		}
+	}
+	o = msgp.AppendBytes(o, z.HiddenHopCounts)
 	return
 }
 
@@ -103,6 +113,55 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hidden")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Hidden) >= int(zb0004) {
+			z.Hidden = (z.Hidden)[:zb0004]
+		} else {
+			z.Hidden = make([]visibility.Record, zb0004)
+		}
+		for za0018 := range z.Hidden {
+			bts, err = (*encodedRecord)(&z.Hidden[za0018]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hidden", za0018)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HiddenHopCounts")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.HiddenHopCounts == nil || uint32(cap(z.HiddenHopCounts)) < zb0005 {
+			z.HiddenHopCounts = make([]byte, zb0005)
+		} else {
+			z.HiddenHopCounts = z.HiddenHopCounts[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.HiddenHopCounts, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -117,7 +176,11 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.HopCounts)
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.HopCounts) + msgp.ArrayHeaderSize
+	for za0018 := range z.Hidden {
+		s += (*encodedRecord)(&z.Hidden[za0018]).Msgsize()
+	}
+	s += msgp.BytesPrefixSize + len(z.HiddenHopCounts)
 	return
 }
 
@@ -2978,8 +3041,8 @@ func (z *ReadChunksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
@@ -2998,6 +3061,15 @@ func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*encodedTrace)(z.Trace).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Trace")
+			return
+		}
+	}
+	if z.Visibility == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*encodedRecord)(z.Visibility).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Visibility")
 			return
 		}
 	}
@@ -3155,6 +3227,25 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Visibility = nil
+		} else {
+			if z.Visibility == nil {
+				z.Visibility = new(visibility.Record)
+			}
+			bts, err = (*encodedRecord)(z.Visibility).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Visibility")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3178,6 +3269,11 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += (*encodedTrace)(z.Trace).Msgsize()
+	}
+	if z.Visibility == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*encodedRecord)(z.Visibility).Msgsize()
 	}
 	return
 }
@@ -4033,11 +4129,20 @@ func (z *ShardRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Shards)
 	o = msgp.AppendUint8(o, uint8(z.Freshness))
+	if z.Visibility == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*encodedRecord)(z.Visibility).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Visibility")
+			return
+		}
+	}
 	return
 }
 
@@ -4093,6 +4198,25 @@ func (z *ShardResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Visibility = nil
+		} else {
+			if z.Visibility == nil {
+				z.Visibility = new(visibility.Record)
+			}
+			bts, err = (*encodedRecord)(z.Visibility).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Visibility")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4108,6 +4232,11 @@ func (z *ShardResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardResult) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Shards) + msgp.Uint8Size
+	if z.Visibility == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*encodedRecord)(z.Visibility).Msgsize()
+	}
 	return
 }
 
@@ -4405,8 +4534,8 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendBool(o, z.IsSynced)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4438,6 +4567,10 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Pins.Count)
 	o = msgp.AppendUint64(o, z.Pins.Sum)
 	o = msgp.AppendUint32(o, z.AbortMarkerCount)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Visibility.Count)
+	o = msgp.AppendUint64(o, z.Visibility.Sum)
 	return
 }
 
@@ -4712,6 +4845,40 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Visibility")
+			return
+		}
+		for zb0008 > 0 {
+			z.Visibility.Count, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Visibility", "Count")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			z.Visibility.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Visibility", "Sum")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			for ; zb0008 > 0; zb0008-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4726,7 +4893,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 3 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

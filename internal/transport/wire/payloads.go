@@ -42,7 +42,7 @@ func appendArrayHeader(vector *buffer.Vector, elementCount int) {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 10)
+	appendArrayHeader(vector, 11)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Status))
 	vector.Fields = msgp.AppendBytes(vector.Fields, response.Manifest)
 	appendArrayHeader(vector, len(response.Chunks))
@@ -60,6 +60,7 @@ func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsPopular)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Freshness))
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
+	vector.Fields = appendRecord(vector.Fields, response.Visibility)
 }
 
 // SetOwner implements PayloadMessage.
@@ -82,10 +83,11 @@ func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
 	appendArrayHeader(vector, 4)
 	appendArrayHeader(vector, len(response.Results))
 	for _, result := range response.Results {
-		appendArrayHeader(vector, 3)
+		appendArrayHeader(vector, 4)
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Status))
 		appendPayload(vector, result.Shards, result.Owner)
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Freshness))
+		vector.Fields = appendRecord(vector.Fields, result.Visibility)
 	}
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
 	vector.Fields = msgp.AppendDuration(vector.Fields, response.DiskBacklog)

@@ -58,6 +58,10 @@ const (
 	StatusNoHead
 	// StatusUncommitted means that the node has done the work, but the map does not name its disks yet, so it counts for nothing.
 	StatusUncommitted
+	// StatusBallotRefused means that the candidate has promised a higher ballot for the video's visibility record.
+	StatusBallotRefused
+	// StatusTooManyRecords means that the node's table of visibility records is full.
+	StatusTooManyRecords
 
 	statusCount
 )
@@ -84,6 +88,8 @@ var (
 	ErrSuperseded       = errors.New("a concurrent demotion has ended the pin")
 	ErrUncommitted      = errors.New("the controllers have not committed the identity of the node's disks yet")
 	ErrTooManyPins      = errors.New("too many videos are pinned")
+	ErrBallotRefused    = errors.New("a concurrent request for the video has a higher ballot")
+	ErrTooManyRecords   = errors.New("too many videos are blocked, restored or within delete.retention")
 	ErrStripeNotDurable = errors.New("too few fragments are stored and verified for a durable stripe")
 )
 
@@ -115,6 +121,8 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusStripeNotDurable: {"stripe_not_durable", ErrStripeNotDurable},
 		StatusSuperseded:       {"superseded", ErrSuperseded},
 		StatusTooManyPins:      {"too_many_pins", ErrTooManyPins},
+		StatusBallotRefused:    {"ballot_refused", ErrBallotRefused},
+		StatusTooManyRecords:   {"too_many_records", ErrTooManyRecords},
 		StatusUncommitted:      {"uncommitted", ErrUncommitted},
 		StatusOutOfResources:   {"out_of_resources", ErrOutOfResources},
 	}

@@ -1,0 +1,77 @@
+package visibility
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrSuperseded reports that a request's precondition is false.
+var ErrSuperseded = errors.New("a later request has changed the video's state")
+
+// Operation is the kind of a request.
+type Operation uint8
+
+// The operations. Expire is the end of a retention, which a candidate starts.
+const (
+	Block Operation = iota
+	Unblock
+	Delete
+	Restore
+	Expire
+)
+
+// String returns the name of the operation in metrics and logs.
+func (operation Operation) String() string {
+	return [...]string{Block: "block", Unblock: "unblock", Delete: "delete", Restore: "restore", Expire: "expire"}[operation]
+}
+
+// Change is one request for one video.
+type Change struct {
+	Operation Operation
+	Retention time.Duration // Of a Delete. Positive.
+	// With HasPrecondition, the request has no effect if one with a ballot above ReadBallot has set its field.
+	// ReadBallot is an AcceptedBallot that the client has read, or 0.
+	HasPrecondition bool
+	ReadBallot      Ballot
+}
+
+// Clocks holds what the voters of a prepare have said of the time.
+type Clocks struct {
+	// LatestUnixMillis is the latest of the regions' median clocks. A retention starts then.
+	LatestUnixMillis int64
+	// AgreedUnixMillis is a time that the median clocks of two regions have reached, or 0 if no expiry is permitted.
+	AgreedUnixMillis int64
+}
+
+// ApplyChange returns the value that a request with ballot proposes after its prepare has returned current.
+// The error is nil or ErrSuperseded, and the value must be written in both cases.
+func ApplyChange(current Value, change Change, ballot Ballot, clocks Clocks) (Value, error) {
+	if current.IsExpired { // Guard: ExpiredValueIsFinal.
+		return current, nil
+	}
+	next := current // Guard: ChangeKeepsOtherField.
+	var fieldBallot Ballot
+	switch change.Operation {
+	case Block, Unblock:
+		fieldBallot, next.BlockBallot = current.BlockBallot, ballot
+		next.IsBlocked = change.Operation == Block
+	case Delete:
+		fieldBallot, next.DeletionBallot = current.DeletionBallot, ballot
+		if !current.IsDeleted() { // A repeated delete keeps the deadline.
+			next.DeletedAtUnixMillis = clocks.LatestUnixMillis
+			next.RetainedUntilUnixMillis = max(clocks.LatestUnixMillis+change.Retention.Milliseconds(), 1)
+		}
+	case Restore:
+		fieldBallot, next.DeletionBallot = current.DeletionBallot, ballot
+		next.DeletedAtUnixMillis, next.RetainedUntilUnixMillis = 0, 0
+	case Expire:
+		next.IsExpired = current.IsDue(clocks.AgreedUnixMillis) // Guards: ExpiryRechecksDeadline, ExpiryIgnoresBlock.
+	}
+	if change.HasPrecondition && fieldBallot > change.ReadBallot { // Guard: PreconditionChecksFieldBallot.
+		if next.IsBlocked == current.IsBlocked && next.IsDeleted() == current.IsDeleted() {
+			return current, nil // The later request may be another copy of this one.
+		}
+		return current, ErrSuperseded
+	}
+	return next, nil
+}

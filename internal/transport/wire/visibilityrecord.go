@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/coralreel/coralreel/internal/core/visibility"
+)
+
+// encodedRecord is a byte string. See visibility.AppendRecord.
+type encodedRecord visibility.Record
+
+func appendRecord(encoded []byte, record *visibility.Record) []byte {
+	if record == nil {
+		return msgp.AppendNil(encoded)
+	}
+	return visibility.AppendRecord(msgp.AppendBytesHeader(encoded, visibility.RecordBytes), *record)
+}
+
+// MarshalMsg implements msgp.Marshaler.
+func (record *encodedRecord) MarshalMsg(encoded []byte) ([]byte, error) {
+	return appendRecord(encoded, (*visibility.Record)(record)), nil
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (record *encodedRecord) UnmarshalMsg(encoded []byte) ([]byte, error) {
+	data, encoded, err := msgp.ReadBytesZC(encoded)
+	if err == nil {
+		*(*visibility.Record)(record), err = visibility.DecodeRecord(data)
+	}
+	return encoded, err
+}
+
+// Msgsize implements msgp.Sizer.
+func (*encodedRecord) Msgsize() int { return msgp.BytesPrefixSize + visibility.RecordBytes }
