@@ -29,7 +29,7 @@ func (operation Operation) String() string {
 type Change struct {
 	Operation Operation
 	Retention time.Duration // Of a Delete. Positive.
-	// With HasPrecondition, the request has no effect if one with a ballot above ReadBallot has set its field.
+	// With HasPrecondition, the request has no effect if one with a ballot above ReadBallot has set its field to the opposite value.
 	// ReadBallot is an AcceptedBallot that the client has read, or 0.
 	HasPrecondition bool
 	ReadBallot      Ballot
@@ -39,13 +39,14 @@ type Change struct {
 type Clocks struct {
 	// LatestUnixMillis is the latest of the regions' median clocks. A retention starts then.
 	LatestUnixMillis int64
-	// AgreedUnixMillis is a time that the median clocks of two regions have reached, or 0 if no expiry is permitted.
+	// AgreedUnixMillis is a time that the median clocks of two regions have reached.
 	AgreedUnixMillis int64
 }
 
-// ApplyChange returns the value that a request with ballot proposes after its prepare has returned current.
+// ApplyChange returns the value that a request with ballot proposes after its prepare has returned prepared.
 // The error is nil or ErrSuperseded, and the value must be written in both cases.
-func ApplyChange(current Value, change Change, ballot Ballot, clocks Clocks) (Value, error) {
+func ApplyChange(prepared Record, change Change, ballot Ballot, clocks Clocks) (Value, error) {
+	current := prepared.Value
 	if current.IsExpired { // Guard: ExpiredValueIsFinal.
 		return current, nil
 	}
@@ -64,13 +65,12 @@ func ApplyChange(current Value, change Change, ballot Ballot, clocks Clocks) (Va
 	case Restore:
 		fieldBallot, next.DeletionBallot = current.DeletionBallot, ballot
 		next.DeletedAtUnixMillis, next.RetainedUntilUnixMillis = 0, 0
-	case Expire:
-		next.IsExpired = current.IsDue(clocks.AgreedUnixMillis) // Guards: ExpiryRechecksDeadline, ExpiryIgnoresBlock.
+	case Expire: // Guards: ExpiryRechecksDeadline, ExpiryIgnoresBlock.
+		next.IsExpired = current.IsDeleted() && prepared.GetDueUnixMillis() <= clocks.AgreedUnixMillis
 	}
-	if change.HasPrecondition && fieldBallot > change.ReadBallot { // Guard: PreconditionChecksFieldBallot.
-		if next.IsBlocked == current.IsBlocked && next.IsDeleted() == current.IsDeleted() {
-			return current, nil // The later request may be another copy of this one.
-		}
+	// If the field has its value already, the later request may be another copy of this one.
+	isChanged := next.IsBlocked != current.IsBlocked || next.IsDeleted() != current.IsDeleted()
+	if change.HasPrecondition && fieldBallot > change.ReadBallot && isChanged { // Guard: PreconditionChecksFieldBallot.
 		return current, ErrSuperseded
 	}
 	return next, nil

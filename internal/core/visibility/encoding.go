@@ -18,7 +18,8 @@ import (
 //	RetainedUntilUnixMillis  int64
 //	BlockBallot              int64
 //	DeletionBallot           int64
-const RecordBytes = videoid.EncodedBytes + 1 + 6*8
+//	SuspendedUntilUnixMillis int64
+const RecordBytes = videoid.EncodedBytes + 1 + 7*8
 
 const (
 	blockedFlag = 1 << iota
@@ -28,10 +29,10 @@ const (
 // ErrInvalidRecords is wrapped by every error of a decoder.
 var ErrInvalidRecords = errors.New("invalid visibility records")
 
-func (record *Record) listIntegers() [6]*int64 {
+func (record *Record) listIntegers() [7]*int64 {
 	return [...]*int64{
 		(*int64)(&record.PromisedBallot), (*int64)(&record.AcceptedBallot), &record.DeletedAtUnixMillis,
-		&record.RetainedUntilUnixMillis, (*int64)(&record.BlockBallot), (*int64)(&record.DeletionBallot),
+		&record.RetainedUntilUnixMillis, (*int64)(&record.BlockBallot), (*int64)(&record.DeletionBallot), &record.SuspendedUntilUnixMillis,
 	}
 }
 

@@ -35,11 +35,6 @@ func (value Value) IsDeleted() bool { return value.RetainedUntilUnixMillis != 0 
 // IsHidden reports whether no client may read the video.
 func (value Value) IsHidden() bool { return value.IsBlocked || value.IsDeleted() }
 
-// IsDue reports whether the retention of a deleted video has ended at unixMillis.
-func (value Value) IsDue(unixMillis int64) bool {
-	return value.IsDeleted() && value.RetainedUntilUnixMillis <= unixMillis
-}
-
 // GetError returns videoid.ErrRetained, videoid.ErrBlocked, or nil if the video is not hidden.
 // An expired value also gives ErrRetained, because a restore can still win against one that is not durable.
 func (value Value) GetError() error {
@@ -58,6 +53,8 @@ type Record struct {
 	ID videoid.ID
 	// PromisedBallot is at least AcceptedBallot, which is that of the request that has proposed Value.
 	PromisedBallot, AcceptedBallot Ballot
+	// SuspendedUntilUnixMillis is the time before which no expiry may end the retention, because a restore may have been lost.
+	SuspendedUntilUnixMillis int64
 	Value
 }
 
@@ -73,6 +70,11 @@ func (record Record) GetAccepted() *Record {
 	}
 	accepted := NewProposal(record.ID, record.AcceptedBallot, record.Value)
 	return &accepted
+}
+
+// GetDueUnixMillis returns the time from which an expiry may end the retention of a deleted video.
+func (record Record) GetDueUnixMillis() int64 {
+	return max(record.RetainedUntilUnixMillis, record.SuspendedUntilUnixMillis) // Guard: LostRestoreSuspendsExpiry.
 }
 
 // CanPromise reports whether a candidate with record votes in the prepare of ballot.
@@ -93,5 +95,6 @@ func MergeRecords(left, right Record) Record {
 	}
 	merged.ID = cmp.Or(left.ID, right.ID)
 	merged.PromisedBallot = max(left.PromisedBallot, right.PromisedBallot, merged.AcceptedBallot)
+	merged.SuspendedUntilUnixMillis = max(left.SuspendedUntilUnixMillis, right.SuspendedUntilUnixMillis)
 	return merged
 }

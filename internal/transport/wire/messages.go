@@ -128,8 +128,6 @@ type ReadChunksResponse struct {
 	IsPopular           bool             // With HasResolver: the region reads the video so often that no read of it may be shed.
 	Freshness           Freshness        // With StatusOK.
 	Trace               *readtrace.Trace // Nil unless the request has WantsTrace.
-	// Visibility is the highest accepted record that the sender knows of the video, or nil.
-	Visibility *visibility.Record
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }
@@ -155,10 +153,9 @@ type ReadShardsRequest struct {
 
 // ShardResult carries the shards of one ShardRange.
 type ShardResult struct {
-	Status     Status
-	Shards     []byte `msg:",zerocopy,limit=536870912"`
-	Freshness  Freshness
-	Visibility *visibility.Record // A candidate's accepted record, or nil.
+	Status    Status
+	Shards    []byte `msg:",zerocopy,limit=536870912"`
+	Freshness Freshness
 
 	Owner *buffer.Buffer `msg:"-"`
 }

@@ -3041,8 +3041,8 @@ func (z *ReadChunksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
@@ -3061,15 +3061,6 @@ func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*encodedTrace)(z.Trace).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Trace")
-			return
-		}
-	}
-	if z.Visibility == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = (*encodedRecord)(z.Visibility).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Visibility")
 			return
 		}
 	}
@@ -3227,25 +3218,6 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Visibility = nil
-		} else {
-			if z.Visibility == nil {
-				z.Visibility = new(visibility.Record)
-			}
-			bts, err = (*encodedRecord)(z.Visibility).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Visibility")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3269,11 +3241,6 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += (*encodedTrace)(z.Trace).Msgsize()
-	}
-	if z.Visibility == nil {
-		s += msgp.NilSize
-	} else {
-		s += (*encodedRecord)(z.Visibility).Msgsize()
 	}
 	return
 }
@@ -4129,20 +4096,11 @@ func (z *ShardRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Shards)
 	o = msgp.AppendUint8(o, uint8(z.Freshness))
-	if z.Visibility == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = (*encodedRecord)(z.Visibility).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Visibility")
-			return
-		}
-	}
 	return
 }
 
@@ -4198,25 +4156,6 @@ func (z *ShardResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Visibility = nil
-		} else {
-			if z.Visibility == nil {
-				z.Visibility = new(visibility.Record)
-			}
-			bts, err = (*encodedRecord)(z.Visibility).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Visibility")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4232,11 +4171,6 @@ func (z *ShardResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardResult) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Shards) + msgp.Uint8Size
-	if z.Visibility == nil {
-		s += msgp.NilSize
-	} else {
-		s += (*encodedRecord)(z.Visibility).Msgsize()
-	}
 	return
 }
 

@@ -42,7 +42,7 @@ func appendArrayHeader(vector *buffer.Vector, elementCount int) {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 11)
+	appendArrayHeader(vector, 10)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Status))
 	vector.Fields = msgp.AppendBytes(vector.Fields, response.Manifest)
 	appendArrayHeader(vector, len(response.Chunks))
@@ -60,7 +60,6 @@ func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsPopular)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Freshness))
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
-	vector.Fields = appendRecord(vector.Fields, response.Visibility)
 }
 
 // SetOwner implements PayloadMessage.
@@ -83,11 +82,10 @@ func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
 	appendArrayHeader(vector, 4)
 	appendArrayHeader(vector, len(response.Results))
 	for _, result := range response.Results {
-		appendArrayHeader(vector, 4)
+		appendArrayHeader(vector, 3)
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Status))
 		appendPayload(vector, result.Shards, result.Owner)
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Freshness))
-		vector.Fields = appendRecord(vector.Fields, result.Visibility)
 	}
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
 	vector.Fields = msgp.AppendDuration(vector.Fields, response.DiskBacklog)

@@ -32,8 +32,6 @@ type VisibilityVote struct {
 	Status Status
 	// Record is the candidate's after a prepare, a read or StatusBallotRefused, if it has one.
 	Record *visibility.Record
-	// SuspendsExpiry means that the group may have lost a restore, so no expiry may count this vote's clock.
-	SuspendsExpiry bool
 }
 
 // GetStatus implements Result.

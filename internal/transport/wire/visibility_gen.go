@@ -249,8 +249,8 @@ func (z *VisibilityRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VisibilityVote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -261,7 +261,6 @@ func (z *VisibilityVote) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.SuspendsExpiry)
 	return
 }
 
@@ -305,14 +304,6 @@ func (z *VisibilityVote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SuspendsExpiry, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SuspendsExpiry")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -333,7 +324,6 @@ func (z *VisibilityVote) Msgsize() (s int) {
 	} else {
 		s += (*encodedRecord)(z.Record).Msgsize()
 	}
-	s += msgp.BoolSize
 	return
 }
 

@@ -9,16 +9,9 @@ import (
 // encodedRecord is a byte string. See visibility.AppendRecord.
 type encodedRecord visibility.Record
 
-func appendRecord(encoded []byte, record *visibility.Record) []byte {
-	if record == nil {
-		return msgp.AppendNil(encoded)
-	}
-	return visibility.AppendRecord(msgp.AppendBytesHeader(encoded, visibility.RecordBytes), *record)
-}
-
 // MarshalMsg implements msgp.Marshaler.
 func (record *encodedRecord) MarshalMsg(encoded []byte) ([]byte, error) {
-	return appendRecord(encoded, (*visibility.Record)(record)), nil
+	return visibility.AppendRecord(msgp.AppendBytesHeader(encoded, visibility.RecordBytes), visibility.Record(*record)), nil
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
