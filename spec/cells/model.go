@@ -1,8 +1,7 @@
 // Package cells models the move of a placement group to another cell, by a merge, ordinary slot moves and a split.
-// The product has no split yet: journal/growth.md has the design.
 //
-// A starting node asks only the cell that its own map names, and confirms that map if no node there has a newer one.
-// It must not do so if a write was acknowledged under a later version of its group, because that may be a tombstone.
+// A starting holder asks only the cell that its own map names, and serves the group unless a node there has a later version of it.
+// It must not serve if a write was acknowledged under other holders, because that may be a tombstone.
 //
 // The fault budget is one machine, for which the starting node itself counts. So both slots must acknowledge a write, and
 // the whole cell must answer. A move needs nothing from the previous holder, which may be marked down.
@@ -18,8 +17,10 @@ import (
 // Guard names one rule. The empty Guard names none.
 type Guard string
 
-// The guards that FindOutdatedConfirmation can switch off.
+// The guards that FindOutdatedHolder can switch off.
 const (
+	// MergeRaisesVersion gives the group a new version in the map that merges its cell, although no holder changes.
+	MergeRaisesVersion Guard = "MergeRaisesVersion"
 	// MoveAwaitsMergedMap starts no move until a durable set of the donor's nodes has persisted the merge.
 	MoveAwaitsMergedMap Guard = "MoveAwaitsMergedMap"
 	// SplitAwaitsMoves splits only once the group has all its slots on one side.
@@ -28,51 +29,73 @@ const (
 	StartAsksWholeCell Guard = "StartAsksWholeCell"
 )
 
+// Route names one sequence of maps.
+type Route string
+
+// The routes of the group.
 const (
-	nodeCount    = 5
+	// ThereAndBack moves it to a second cell, within that cell, and back.
+	ThereAndBack Route = "ThereAndBack"
+	// ThroughThreeCells moves it on to a cell that the maps of its first move do not merge.
+	ThroughThreeCells Route = "ThroughThreeCells"
+	// CanceledAndRepeated reverses its first move, splits, and then moves it to another cell.
+	CanceledAndRepeated Route = "CanceledAndRepeated"
+)
+
+const (
+	maxNodeCount = 6
 	durableCount = 2
 )
 
-// getSide returns the cell of node while the two are not merged.
-func getSide(node int) int { return min(node/2, 1) }
-
 type clusterMap struct {
-	isMerged bool
-	holders  [durableCount]int
-}
-
-// listMaps returns the maps by epoch. The group moves to the second cell, within that cell, and back.
-func listMaps(omittedGuard Guard) []clusterMap {
-	return []clusterMap{
-		{false, [...]int{0, 1}},
-		{true, [...]int{0, 1}},
-		{true, [...]int{2, 1}},
-		{omittedGuard != SplitAwaitsMoves, [...]int{2, 1}},
-		{omittedGuard != SplitAwaitsMoves, [...]int{2, 3}},
-		{false, [...]int{4, 3}},
-		{true, [...]int{4, 3}},
-		{true, [...]int{0, 3}},
-		{true, [...]int{0, 1}},
-		{false, [...]int{0, 1}},
-	}
-}
-
-type state struct {
-	epoch      uint8 // Of the controllers.
-	nodeEpochs [nodeCount]uint8
-	// writeEpoch is that of the last acknowledged write.
-	writeEpoch uint8
+	// mergedSides lists the sides that form one cell. Each other side is a cell of its own.
+	mergedSides []int
+	holders     [durableCount]int
 }
 
 type model struct {
 	omittedGuard Guard
-	maps         []clusterMap
+	sides        []int        // By node.
+	maps         []clusterMap // By epoch.
 }
 
-// FindOutdatedConfirmation searches for a state in which a starting holder would confirm a map that misses a write.
-func FindOutdatedConfirmation(omittedGuard Guard) statespace.Result {
-	model := model{omittedGuard: omittedGuard, maps: listMaps(omittedGuard)}
-	return model.buildSpace().FindState(model.hasOutdatedConfirmation)
+func newModel(route Route, omittedGuard Guard) model {
+	type holders = [durableCount]int
+	first, second, outer := []int{0, 1}, []int{1, 2}, []int{0, 2}
+	switch route {
+	case ThroughThreeCells:
+		return model{omittedGuard, []int{0, 0, 1, 1, 2, 2}, []clusterMap{
+			{nil, holders{0, 1}}, {first, holders{0, 1}}, {first, holders{2, 3}}, {nil, holders{2, 3}},
+			{second, holders{2, 3}}, {second, holders{4, 5}}, {nil, holders{4, 5}},
+		}}
+	case CanceledAndRepeated:
+		return model{omittedGuard, []int{0, 0, 1, 1, 2, 2}, []clusterMap{
+			{nil, holders{0, 1}}, {first, holders{0, 1}}, {first, holders{2, 1}}, {first, holders{0, 1}}, {nil, holders{0, 1}},
+			{outer, holders{0, 1}}, {outer, holders{4, 5}},
+		}}
+	}
+	duringMoves := first
+	if omittedGuard == SplitAwaitsMoves {
+		duringMoves = nil
+	}
+	return model{omittedGuard, []int{0, 0, 1, 1, 1}, []clusterMap{
+		{nil, holders{0, 1}}, {first, holders{0, 1}}, {first, holders{2, 1}}, {duringMoves, holders{2, 1}}, {duringMoves, holders{2, 3}},
+		{nil, holders{4, 3}},
+		{first, holders{4, 3}}, {first, holders{0, 3}}, {first, holders{0, 1}}, {nil, holders{0, 1}},
+	}}
+}
+
+type state struct {
+	epoch      uint8 // Of the controllers.
+	nodeEpochs [maxNodeCount]uint8
+	// writeEpoch is that of the last acknowledged write.
+	writeEpoch uint8
+}
+
+// FindOutdatedHolder searches for a state in which a starting holder would serve under a map that misses a write.
+func FindOutdatedHolder(route Route, omittedGuard Guard) statespace.Result {
+	model := newModel(route, omittedGuard)
+	return model.buildSpace().FindState(model.hasOutdatedHolder)
 }
 
 func (model model) buildSpace() statespace.Space[state] {
@@ -85,52 +108,65 @@ func (model model) buildSpace() statespace.Space[state] {
 			next.writeEpoch = next.epoch
 		}),
 	}}
-	for node := range nodeCount {
+	for node := range model.sides {
 		space.Steps = append(space.Steps, statespace.NewStep(fmt.Sprintf("node %d persists the map", node), nil,
 			func(next *state) { next.nodeEpochs[node] = next.epoch }))
 	}
 	return space
 }
 
+func (model model) isMerge(epoch uint8) bool {
+	return epoch > 0 && model.maps[epoch].mergedSides != nil && model.maps[epoch-1].mergedSides == nil
+}
+
+// getGroupVersion returns the group's version in the map of epoch.
+func (model model) getGroupVersion(epoch uint8) uint8 {
+	for ; epoch > 0; epoch-- {
+		if model.maps[epoch].holders != model.maps[epoch-1].holders || model.isMerge(epoch) && model.omittedGuard != MergeRaisesVersion {
+			break
+		}
+	}
+	return epoch
+}
+
 func (model model) canPublish(current *state) bool {
-	epoch := int(current.epoch)
-	if epoch+1 == len(model.maps) {
+	if int(current.epoch)+1 == len(model.maps) {
 		return false
 	}
-	isMerge := epoch > 0 && model.maps[epoch].isMerged && !model.maps[epoch-1].isMerged
-	if !isMerge || model.omittedGuard == MoveAwaitsMergedMap {
+	if !model.isMerge(current.epoch) || model.omittedGuard == MoveAwaitsMergedMap {
 		return true
 	}
-	informedCount := 0
-	for node, nodeEpoch := range current.nodeEpochs {
-		if getSide(node) == getSide(model.maps[epoch].holders[0]) && nodeEpoch == current.epoch {
+	donorSide, informedCount := model.sides[model.maps[current.epoch].holders[0]], 0
+	for node, side := range model.sides {
+		if side == donorSide && current.nodeEpochs[node] == current.epoch {
 			informedCount++
 		}
 	}
 	return informedCount >= durableCount
 }
 
-func (model model) hasOutdatedConfirmation(current *state) bool {
-	for node, epoch := range current.nodeEpochs {
+func (model model) hasOutdatedHolder(current *state) bool {
+	for node := range model.sides {
+		epoch := current.nodeEpochs[node]
 		holders := model.maps[epoch].holders
 		missesWrite := current.writeEpoch > epoch && model.maps[current.writeEpoch].holders != holders
-		if missesWrite && slices.Contains(holders[:], node) && model.confirmsMap(current, node) {
+		if missesWrite && slices.Contains(holders[:], node) && !model.findsLaterVersion(current, node) {
 			return true
 		}
 	}
 	return false
 }
 
-func (model model) confirmsMap(current *state, node int) bool {
-	own := model.maps[current.nodeEpochs[node]]
-	for other, otherEpoch := range current.nodeEpochs {
-		isAsked := own.isMerged || getSide(other) == getSide(node)
+func (model model) findsLaterVersion(current *state, node int) bool {
+	own, ownSide := model.maps[current.nodeEpochs[node]], model.sides[node]
+	for other, side := range model.sides {
+		isAsked := side == ownSide || slices.Contains(own.mergedSides, side) && slices.Contains(own.mergedSides, ownSide)
 		if model.omittedGuard == StartAsksWholeCell {
 			isAsked = slices.Contains(own.holders[:], other)
 		}
-		if isAsked && otherEpoch > current.nodeEpochs[node] {
-			return false
+		if isAsked && model.getGroupVersion(current.nodeEpochs[other]) > current.nodeEpochs[node] {
+			return true
 		}
 	}
-	return true
+	return false
 }

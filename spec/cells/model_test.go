@@ -5,17 +5,21 @@ import (
 	"testing"
 )
 
-func TestNoHolderConfirmsAnOutdatedMap(t *testing.T) {
-	result := FindOutdatedConfirmation("")
-	t.Logf("stateCount=%d", result.StateCount)
-	if result.Trace != nil {
-		t.Errorf("a holder confirms an outdated map after: %s", strings.Join(result.Trace, "; "))
+var routes = []Route{ThereAndBack, ThroughThreeCells, CanceledAndRepeated}
+
+func TestNoHolderServesUnderAnOutdatedMap(t *testing.T) {
+	for _, route := range routes {
+		result := FindOutdatedHolder(route, "")
+		t.Logf("route=%s stateCount=%d", route, result.StateCount)
+		if result.Trace != nil {
+			t.Errorf("route=%s: a holder serves under an outdated map after: %s", route, strings.Join(result.Trace, "; "))
+		}
 	}
 }
 
-func TestEachOmittedGuardConfirmsAnOutdatedMap(t *testing.T) {
-	for _, guard := range []Guard{MoveAwaitsMergedMap, SplitAwaitsMoves, StartAsksWholeCell} {
-		result := FindOutdatedConfirmation(guard)
+func TestEachOmittedGuardLetsAnOutdatedHolderServe(t *testing.T) {
+	for _, guard := range []Guard{MergeRaisesVersion, MoveAwaitsMergedMap, SplitAwaitsMoves, StartAsksWholeCell} {
+		result := FindOutdatedHolder(ThereAndBack, guard)
 		if result.Trace == nil {
 			t.Errorf("guard=%s: no violation in stateCount=%d", guard, result.StateCount)
 		}
@@ -23,10 +27,12 @@ func TestEachOmittedGuardConfirmsAnOutdatedMap(t *testing.T) {
 	}
 }
 
-func TestGroupMovesThereAndBack(t *testing.T) {
-	model := model{maps: listMaps("")}
-	result := model.buildSpace().FindState(func(current *state) bool { return int(current.writeEpoch) == len(model.maps)-1 })
-	if result.Trace == nil {
-		t.Errorf("no write under the last map in stateCount=%d", result.StateCount)
+func TestEachRouteReachesItsLastMap(t *testing.T) {
+	for _, route := range routes {
+		model := newModel(route, "")
+		result := model.buildSpace().FindState(func(current *state) bool { return int(current.writeEpoch) == len(model.maps)-1 })
+		if result.Trace == nil {
+			t.Errorf("route=%s: no write under the last map in stateCount=%d", route, result.StateCount)
+		}
 	}
 }
