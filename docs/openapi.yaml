@@ -1011,6 +1011,8 @@ components:
         repair_remaining_seconds: {type: integer, description: 'The time until the repair queue is empty at its recent rate, or 0. The totals have the maximum'}
         repaired_records: *count
         handed_off_records: *count
+        unfinished_uploads: {type: integer, description: The resumable uploads on the node's disks}
+        pending_callbacks: *count
         demotion_queue_replicas: *count
         demotions: *count
         promotions: *count

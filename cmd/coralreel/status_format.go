@@ -80,6 +80,8 @@ func formatNodeStatus(current admin.Status, node status.Node) string {
 		fmt.Fprintf(table, "Fast tier\t%s\nCapacity tier\t%s\n", formatUsage(node.FastBytes, node.FastAvailableBytes),
 			formatUsage(node.CapacityBytes, node.CapacityAvailableBytes))
 		fmt.Fprintf(table, "Records\t%s replicas, %s fragments\n", formatInteger(node.Replicas), formatInteger(node.Fragments))
+		fmt.Fprintf(table, "Resumable\t%s unfinished uploads, %s callbacks pending\n", formatInteger(node.UnfinishedUploads),
+			formatInteger(node.PendingCallbacks))
 		printProgress(table, node.Report, current.IsDemotionPaused)
 	} else {
 		fmt.Fprintf(table, "State\t%s, unreachable from %s\n", node.State, current.ReportedBy)

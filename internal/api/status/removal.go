@@ -3,9 +3,11 @@ package status
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -19,7 +21,7 @@ const (
 )
 
 // CheckRemoval returns an error unless the records on the other reachable nodes prove that every video stays readable
-// and listed without the named nodes.
+// and listed without the named nodes. It returns membership.ErrUnfinishedUploads if one of those still keeps a resumable upload.
 func CheckRemoval(ctx context.Context, getView func() peer.View, names []string) error {
 	deadline := time.Now().Add(removalRetryPeriod)
 	for {
@@ -51,7 +53,21 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 		return !isCellAffected[view.Groups[group].Cell] &&
 			!slices.ContainsFunc(view.Groups[group].Slots, func(slot clustermap.Slot) bool { return isRemoved[slot.Node] || isRemoved[slot.Previous] })
 	})
-	return checkRemainingRecords(view.Map, reports, groups, assessGroups(ctx, view, reports, groups, isRemoved))
+	if err := checkRemainingRecords(view.Map, reports, groups, assessGroups(ctx, view, reports, groups, isRemoved)); err != nil {
+		return err
+	}
+	return checkResumableUploads(view.Map, reports, isRemoved)
+}
+
+// checkResumableUploads disregards the unreachable nodes, whose uploads no client can continue.
+func checkResumableUploads(clusterMap *clustermap.Map, reports nodeReports, isRemoved map[clustermap.NodeIndex]bool) error {
+	for _, node := range slices.Sorted(maps.Keys(isRemoved)) {
+		if report := reports[node]; report.UnfinishedUploads+report.PendingCallbacks > 0 {
+			return fmt.Errorf("%w: node=%s unfinishedUploadCount=%d pendingCallbackCount=%d",
+				membership.ErrUnfinishedUploads, clusterMap.Nodes[node].Name, report.UnfinishedUploads, report.PendingCallbacks)
+		}
+	}
+	return nil
 }
 
 func checkRemainingRecords(clusterMap *clustermap.Map, reports nodeReports, groups []uint32, healths []groupHealth) error {

@@ -55,6 +55,10 @@ type Report struct {
 	Rebuilds               int64 `json:"rebuilds"`
 	CrossRegionSentBytes   int64 `json:"cross_region_sent_bytes"`
 
+	// The resumable uploads and their callbacks exist only on the node that keeps them.
+	UnfinishedUploads int64 `json:"unfinished_uploads"`
+	PendingCallbacks  int64 `json:"pending_callbacks"`
+
 	Reads       int64 `json:"reads"`
 	FailedReads int64 `json:"failed_reads"` // Answered with 5xx.
 	Uploads     int64 `json:"uploads"`      // Acknowledged.
@@ -104,6 +108,8 @@ func (report *Report) getMetricFields() map[string]*int64 {
 		"coralreel_http_served_bytes_total":       &report.ServedBytes,
 		"coralreel_rebuilds_total":                &report.Rebuilds,
 		"coralreel_cross_region_sent_bytes_total": &report.CrossRegionSentBytes,
+		"coralreel_resumable_unfinished_uploads":  &report.UnfinishedUploads,
+		"coralreel_upload_callbacks_pending":      &report.PendingCallbacks,
 	}
 }
 

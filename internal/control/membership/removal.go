@@ -15,7 +15,10 @@ import (
 // maxRemovalAttemptCount bounds the checks of a removal that conflicts with concurrent ones.
 const maxRemovalAttemptCount = 16
 
-// RemovalCheck returns an error if a video may depend on the records of the named nodes.
+// ErrUnfinishedUploads is the error of a RemovalCheck that has found every stored video safe.
+var ErrUnfinishedUploads = errors.New("the removal would discard resumable uploads or their callbacks")
+
+// RemovalCheck returns an error if a video may depend on the records of the named nodes, or ErrUnfinishedUploads.
 type RemovalCheck func(ctx context.Context, names []string) error
 
 // submitCheckedChange is submitChange, after checkRemoval has accepted the nodes that the plan of request removes.
@@ -47,7 +50,10 @@ func (a *Agent) attemptRemoval(ctx context.Context, request protocol.ChangeReque
 		}
 	}
 	request.RemovedNodeCount = new(protocol.CountRemovedNodes(a.GetMap()))
-	if err := checkRemoval(ctx, names); err != nil {
+	if err := checkRemoval(ctx, names); errors.Is(err, ErrUnfinishedUploads) {
+		return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest,
+			"%v: drain the node and wait until they end, or stop it first to discard them", err)
+	} else if err != nil {
 		return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "the removal could lose videos: %v: bring back or replace the unreachable nodes "+
 			"and wait for repair, or pass --accept-data-loss if the disks of the removed nodes are permanently lost", err)
 	}

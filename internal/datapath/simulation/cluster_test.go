@@ -124,6 +124,7 @@ type process struct {
 	suspendedTime atomic.Int64 // By which the wall clock is ahead of the monotonic clock.
 	peers         map[*node]*peerState
 	moveEnds      []placement.MoveEnd
+	metrics       *prometheus.Registry
 }
 
 // runSimulation runs scenario on a started cluster, in its own bubble.
@@ -355,7 +356,7 @@ func (process *process) open(disk *memorystore.Store) {
 	}
 	status.RegisterHandler(dataPath, metrics, status.NewRequestWindow(prometheus.NewRegistry()),
 		func() []secrets.CertificateStatus { return nil }, func() protocol.SettingsSummary { return protocol.SettingsSummary{} })
-	process.dataPath, process.isPoweredOff = dataPath, false
+	process.dataPath, process.metrics, process.isPoweredOff = dataPath, metrics, false
 	cluster.caches = append(cluster.caches, dataPath.Cache)
 	cluster.handleTopologyChangeLocked()
 	go dataPath.Run()
