@@ -1,4 +1,4 @@
-// Package hiding models how reads follow the record of package register. The product does not have it yet:
+// Package hiding models how reads follow the record of package register.
 // journal/blocking.md has the design. A video is hidden while it is blocked, or deleted with a retention.
 //
 // The model has one video, one gateway with a cache, and one candidate in the gateway's region. The other candidates are
@@ -22,7 +22,7 @@ const (
 	NewCandidateMergesLog       Guard = "NewCandidateMergesLog"
 	RoundPullsRecords           Guard = "RoundPullsRecords"
 	HistoryHasRecords           Guard = "HistoryHasRecords"
-	ResponseCarriesRecord       Guard = "ResponseCarriesRecord"
+	HiddenResponseIsStale       Guard = "HiddenResponseIsStale"
 	FragmentsAloneAreStale      Guard = "FragmentsAloneAreStale"
 	GatewayKeepsHighestBallot   Guard = "GatewayKeepsHighestBallot"
 	TableKeepsLoggedRecord      Guard = "TableKeepsLoggedRecord"
@@ -71,8 +71,7 @@ type lookup struct {
 // gatewayMemory is what the gateway loses in a restart.
 type gatewayMemory struct {
 	cache, response copyState
-	responseRecord  ballot
-	// knownRecord is the entry of a bounded table, which announcements, responses and lookups fill.
+	// knownRecord is the entry of a bounded table, which announcements and lookups fill.
 	knownRecord                  ballot
 	hasEvidence, hasRecentLookup bool
 	lookup                       lookup
@@ -108,9 +107,6 @@ type state struct {
 }
 
 func (current *state) clearUnusedFields() {
-	if current.response == noCopy {
-		current.responseRecord = 0
-	}
 	if !current.knownRecord.isHidden() {
 		current.hasRecentLookup = false
 	}
@@ -186,12 +182,8 @@ func (model Model) pullAnnouncements(next *state, index int) {
 // sendCandidateResponse sends the bytes of a hidden video too, so repair, demotion and moves need no exception.
 func (model Model) sendCandidateResponse(next *state) {
 	next.response = currentCopy
-	if next.hasStaleRecords || next.nodes[candidateIndex].hasGap {
+	if next.hasStaleRecords || next.nodes[candidateIndex].hasGap || next.candidateRecord.isHidden() && model.hasGuard(HiddenResponseIsStale) {
 		next.response = staleCopy
-	}
-	next.responseRecord = 0
-	if model.hasGuard(ResponseCarriesRecord) {
-		next.responseRecord = next.candidateRecord
 	}
 }
 
@@ -201,11 +193,9 @@ func (model Model) sendRebuiltResponse(next *state) {
 	if model.hasGuard(FragmentsAloneAreStale) {
 		next.response = staleCopy
 	}
-	next.responseRecord = 0
 }
 
-func (model Model) receiveResponse(next *state) {
-	model.learnRecord(next, next.responseRecord)
+func receiveResponse(next *state) {
 	next.cache = next.response
 	next.response = noCopy
 	if next.hasEvidence && next.cache == staleCopy {
@@ -224,7 +214,7 @@ func (model Model) endLookup(next *state) {
 	next.lookup = lookup{}
 	model.learnRecord(next, ended.answer)
 	next.hasRecentLookup = ended.isRecent
-	if ended.isVoid || ended.answer.isHidden() {
+	if ended.isVoid || max(ended.answer, next.knownRecord).isHidden() {
 		return
 	}
 	next.hasEvidence = true

@@ -37,7 +37,7 @@ func TestEachOmittedGuardViolatesAnInvariant(t *testing.T) {
 		NewCandidateMergesLog:       HiddenInTime,
 		RoundPullsRecords:           HiddenInTime,
 		HistoryHasRecords:           HiddenInTime,
-		ResponseCarriesRecord:       HiddenInTime,
+		HiddenResponseIsStale:       HiddenInTime,
 		FragmentsAloneAreStale:      HiddenInTime,
 		GatewayKeepsHighestBallot:   HiddenInTime,
 		TableKeepsLoggedRecord:      HiddenInTime,

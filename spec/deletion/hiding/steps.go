@@ -90,7 +90,7 @@ func (model Model) listGatewaySteps() []step {
 		newStep("candidate responds", func(current *state) bool { return canFetch(current) && current.canCandidateServe() }, model.sendCandidateResponse),
 		newStep("only other holders respond",
 			func(current *state) bool { return canFetch(current) && !current.isGatewayIsolated() }, model.sendRebuiltResponse),
-		newStep("gateway receives the response", func(current *state) bool { return current.response != noCopy }, model.receiveResponse),
+		newStep("gateway receives the response", func(current *state) bool { return current.response != noCopy }, receiveResponse),
 		newStep("gateway evicts the video", nil, func(next *state) { next.cache = noCopy }),
 		newStep("gateway evicts the record",
 			func(current *state) bool {

@@ -15,6 +15,8 @@ const (
 	PurgeIsFinal Invariant = "purge is final"
 	// DueVideoExpires says that an expiry which reads a due deletion never leaves it due.
 	DueVideoExpires Invariant = "due video expires"
+	// RefusalHasCause says that a precondition fails only after the start of a request that gives its field the opposite value.
+	RefusalHasCause Invariant = "refusal has a cause"
 )
 
 // FindViolation searches for a state that violates one of invariants, and returns that one.
@@ -39,6 +41,8 @@ func (model Model) violatesInvariant(current *state, invariant Invariant) bool {
 		return current.hasOverriddenPurge
 	case DueVideoExpires:
 		return current.hasDelayedErasure
+	case RefusalHasCause:
+		return current.hasNeedlessRefusal
 	default:
 		return model.hasOutdatedQuorum(current)
 	}
@@ -47,8 +51,8 @@ func (model Model) violatesInvariant(current *state, invariant Invariant) bool {
 func (model Model) hasOutdatedQuorum(current *state) bool {
 	for missingIndex := range model.CandidateCount {
 		read, isConclusive := model.readQuorum(current, missingIndex)
-		if isConclusive && (current.permittedFlags[blockedField]&newFlagSet(read.isBlocked) == 0 ||
-			current.permittedFlags[deletedField]&newFlagSet(read.deletion != undeleted) == 0) {
+		if isConclusive && (current.permittedFlags[blockedField]&read.getFlags(blockedField) == 0 ||
+			current.permittedFlags[deletedField]&read.getFlags(deletedField) == 0) {
 			return true
 		}
 	}
@@ -74,9 +78,8 @@ func (model Model) recordStart(next *state, index int) {
 	next.permittedFlags[field] |= flags
 	next.requests[index].followsPurge = next.isPurged
 	for otherIndex, operation := range model.Operations {
-		otherField, otherFlags := operation.getEffect()
 		other := &next.requests[otherIndex]
-		if other.isRunning() && !other.hasFailed && otherField == field && otherFlags^flags == newFlagSet(false)|newFlagSet(true) {
+		if other.isRunning() && !other.hasFailed && operation.isOpposite(model.Operations[index]) {
 			other.isContended = true
 			next.requests[index].isContended = true
 		}
@@ -86,7 +89,7 @@ func (model Model) recordStart(next *state, index int) {
 func (model Model) recordAcknowledgement(next *state, index int) {
 	acknowledged := next.requests[index]
 	field, flags := model.Operations[index].getEffect()
-	if acknowledged.hasFailed || flags == 0 {
+	if acknowledged.hasFailed || acknowledged.isRefused || flags == 0 {
 		return
 	}
 	if !acknowledged.isContended {
@@ -94,4 +97,13 @@ func (model Model) recordAcknowledgement(next *state, index int) {
 	}
 	next.hasRestoreWon = next.hasRestoreWon || model.Operations[index] == Restore
 	next.hasOverriddenPurge = next.hasOverriddenPurge || acknowledged.followsPurge
+}
+
+func (model Model) recordRefusal(next *state, index int) {
+	for otherIndex, operation := range model.Operations {
+		if next.requests[otherIndex].phase != unstarted && operation.isOpposite(model.Operations[index]) {
+			return
+		}
+	}
+	next.hasNeedlessRefusal = true
 }

@@ -1,5 +1,4 @@
-// Package register models the record that blocks a video, or deletes it until a time. The product does not have it yet:
-// journal/blocking.md has the design.
+// Package register models the record that blocks a video, or deletes it until a time. journal/blocking.md has the design.
 //
 // The record is a register on the video's candidates. Every request changes it in two phases, as in CASPaxos. A prepare
 // stores a promise on a durable set, and returns the value with the highest ballot. An accept stores the changed value.
@@ -35,6 +34,18 @@ const (
 	PullCopiesPromise          Guard = "PullCopiesPromise"
 	VoteChecksGroupVersion     Guard = "VoteChecksGroupVersion"
 	PullAfterLossAwaitsTimeout Guard = "PullAfterLossAwaitsTimeout"
+	TimeoutFollowsLastVote     Guard = "TimeoutFollowsLastVote"
+
+	DeleteHasPrecondition        Guard = "DeleteHasPrecondition"
+	RestoreHasPrecondition       Guard = "RestoreHasPrecondition"
+	PreconditionIsAcceptedBallot Guard = "PreconditionIsAcceptedBallot"
+	PreconditionIsPerField       Guard = "PreconditionIsPerField"
+	UnchangedFieldGetsBallot     Guard = "UnchangedFieldGetsBallot"
+	SupersededFieldGetsBallot    Guard = "SupersededFieldGetsBallot"
+
+	RoundWithoutQuorumSuspends Guard = "RoundWithoutQuorumSuspends"
+	PullCopiesSuspension       Guard = "PullCopiesSuspension"
+	PrepareReturnsSuspension   Guard = "PrepareReturnsSuspension"
 )
 
 // Operation is the kind of a request.
@@ -61,6 +72,9 @@ const (
 	Replacement
 	// RecordLoss is a corrupt record or a failed volume. The group's version stays.
 	RecordLoss
+	// LossBeyondBudget also destroys candidate 1, and so possibly every holder of a restore. The run covers one retention
+	// from the loss, and an expiry starts only within that time.
+	LossBeyondBudget
 )
 
 const (
@@ -79,6 +93,9 @@ type Model struct {
 	// Operations run once each, in any order and overlap. A retry is another element.
 	Operations []Operation
 	Fault      Fault
+	// HasPreconditions makes each client send a ballot that it has read. A request then continues after its client has
+	// given up, as it does on a paused node.
+	HasPreconditions bool
 	// IsReduced ends an expiry when it may write the tombstone. With three requests it also makes the ballots distinct,
 	// and renumbers the candidates after each step, so their numbers in a trace have no meaning.
 	IsReduced bool
@@ -100,6 +117,15 @@ const (
 type value struct {
 	isBlocked bool
 	deletion  deletionState
+	// fieldBallots has the ballot of the last request on each field, if the model has preconditions.
+	fieldBallots [2]uint8
+}
+
+func (current value) getFlags(field int) flagSet {
+	if field == blockedField {
+		return newFlagSet(current.isBlocked)
+	}
+	return newFlagSet(current.deletion != undeleted)
 }
 
 // proposal is a value with the ballot of the request that has proposed it.
@@ -119,6 +145,7 @@ type candidate struct {
 	promisedBallot           uint8
 	accepted                 proposal
 	hasTombstone, isUnsynced bool
+	isExpirySuspended        bool
 	groupVersion             uint8
 }
 
@@ -156,7 +183,11 @@ type request struct {
 	votes                slotSet  // Of the current phase.
 	highest              proposal // Of the prepare.
 	// proposed may reach any candidate at any later time, also after the request has failed. Its ballot is 0 until then.
-	proposed proposal
+	proposed          proposal
+	precondition      uint8
+	isRefused         bool // By its precondition. The client gets 412.
+	hasTimedOut       bool
+	isExpirySuspended bool // By a voter of the prepare.
 
 	// The remaining fields serve only the invariants.
 	hasFailed    bool
@@ -194,6 +225,12 @@ func (operation Operation) getEffect() (field int, flags flagSet) {
 	}
 }
 
+func (operation Operation) isOpposite(other Operation) bool {
+	field, flags := operation.getEffect()
+	otherField, otherFlags := other.getEffect()
+	return field == otherField && flags^otherFlags == newFlagSet(false)|newFlagSet(true)
+}
+
 type state struct {
 	candidates   [maxCandidateCount + 1]candidate
 	requests     [maxRequestCount]request
@@ -208,6 +245,7 @@ type state struct {
 	hasExpiryWon, isPurged bool
 	hasOverriddenPurge     bool
 	hasDelayedErasure      bool
+	hasNeedlessRefusal     bool
 }
 
 // applyOperation returns the value that a request proposes after its prepare has returned current.

@@ -8,13 +8,23 @@ import (
 	"github.com/coralreel/coralreel/internal/core/durability"
 )
 
-var includesLargeModels = flag.Bool("large", false, "search every model without its reductions, and three larger ones")
+var includesLargeModels = flag.Bool("large", false, "search the models without their reductions or with three candidates, and three larger ones")
 
 func newModel(candidateCount int, fault Fault, operations ...Operation) Model {
 	return Model{CandidateCount: candidateCount, Fault: fault, Operations: operations, IsReduced: len(operations) == maxRequestCount || fault == Replacement}
 }
 
+func newConditionalModel(candidateCount int, fault Fault, operations ...Operation) Model {
+	model := newModel(candidateCount, fault, operations...)
+	model.HasPreconditions = true
+	return model
+}
+
 var (
+	lateRequest     = newConditionalModel(3, NoFault, Delete, Restore)
+	lateBlock       = newConditionalModel(2, NoFault, Block, Unblock, Block)
+	otherField      = newConditionalModel(3, NoFault, Block, Restore)
+	lostRestore     = newModel(3, LossBeyondBudget, Restore, Expire)
 	singleRace      = newModel(3, NoFault, Restore, Expire)
 	retriedRestore  = newModel(3, NoFault, Restore, Expire, Restore)
 	secondDeletion  = newModel(3, NoFault, Restore, Delete, Expire)
@@ -31,11 +41,18 @@ func TestRulesKeepTheInvariants(t *testing.T) {
 		"retried restore": retriedRestore, "two expiries": newModel(3, NoFault, Restore, Expire, Expire),
 		"second deletion": secondDeletion, "blocked restore": blockedRestore, "repeated block": repeatedBlock,
 		"racing purge": racingPurge, "replaced holder": replacedHolder, "lost record": lostRecord, "small read quorum": smallReadQuorum,
-		"single race": singleRace,
+		"single race": singleRace, "late request": lateRequest, "late block": lateBlock, "other field": otherField,
+		"late request with a replaced holder": newConditionalModel(2, Replacement, Delete, Restore),
+		"late request with an expiry":         newConditionalModel(2, NoFault, Delete, Restore, Expire),
+		"late request with a lost record":     newConditionalModel(3, RecordLoss, Delete, Restore),
 	}
 	if *includesLargeModels {
 		for name, model := range models {
-			model.IsReduced = false
+			if model.HasPreconditions {
+				model.CandidateCount = maxCandidateCount
+			} else {
+				model.IsReduced = false
+			}
 			models[name] = model
 		}
 		models["block with a replaced holder"] = newModel(3, Replacement, Block, Unblock)
@@ -44,7 +61,7 @@ func TestRulesKeepTheInvariants(t *testing.T) {
 	}
 	for name, model := range models {
 		t.Run(name, func(t *testing.T) {
-			violated, result := FindViolation(model, OneWinner, LastRequestHolds, PurgeIsFinal, DueVideoExpires)
+			violated, result := FindViolation(model, OneWinner, LastRequestHolds, PurgeIsFinal, DueVideoExpires, RefusalHasCause)
 			t.Logf("stateCount=%d", result.StateCount)
 			if violated != "" {
 				t.Errorf("invariant=%q is violated after: %s", violated, strings.Join(result.Trace, "; "))
@@ -79,6 +96,16 @@ func TestEachOmittedGuardViolatesAnInvariant(t *testing.T) {
 		{PullCopiesPromise, replacedHolder, OneWinner},
 		{VoteChecksGroupVersion, newModel(3, Replacement, Restore), LastRequestHolds},
 		{PullAfterLossAwaitsTimeout, lostRecord, OneWinner},
+		{TimeoutFollowsLastVote, lostRecord, OneWinner},
+		{DeleteHasPrecondition, lateRequest, LastRequestHolds},
+		{RestoreHasPrecondition, lateRequest, LastRequestHolds},
+		{PreconditionIsAcceptedBallot, newConditionalModel(3, NoFault, Expire, Delete, Restore), LastRequestHolds},
+		{PreconditionIsPerField, otherField, RefusalHasCause},
+		{UnchangedFieldGetsBallot, lateRequest, LastRequestHolds},
+		{SupersededFieldGetsBallot, lateBlock, LastRequestHolds},
+		{RoundWithoutQuorumSuspends, lostRestore, OneWinner},
+		{PullCopiesSuspension, lostRestore, OneWinner},
+		{PrepareReturnsSuspension, lostRestore, OneWinner},
 	} {
 		t.Run(string(testCase.guard), func(t *testing.T) {
 			testCase.model.OmittedGuard = testCase.guard
@@ -88,6 +115,13 @@ func TestEachOmittedGuardViolatesAnInvariant(t *testing.T) {
 			}
 			t.Logf("stepCount=%d: %s", len(result.Trace), strings.Join(result.Trace, "; "))
 		})
+	}
+}
+
+// A loss beyond the budget can undo a restore, so LastRequestHolds does not apply.
+func TestLostRestoreDoesNotEraseTheVideoAtOnce(t *testing.T) {
+	if violated, result := FindViolation(lostRestore, OneWinner); violated != "" {
+		t.Errorf("invariant=%q is violated after: %s", violated, strings.Join(result.Trace, "; "))
 	}
 }
 

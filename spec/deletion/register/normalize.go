@@ -25,7 +25,7 @@ func (model Model) normalizeState(next *state) {
 	if previous.groupVersion > 0 && !next.candidates[0].isUnsynced && model.hasGuard(VoteChecksGroupVersion) {
 		*previous = candidate{groupVersion: previous.groupVersion}
 	}
-	if model.IsReduced && len(model.Operations) == maxRequestCount && model.Fault == NoFault {
+	if model.IsReduced && len(model.Operations) == maxRequestCount && model.Fault == NoFault && model.CandidateCount == maxCandidateCount {
 		for _, slot := range []int{0, 1, 0} { // A bubble sort of three.
 			next.orderCandidates(slot)
 		}

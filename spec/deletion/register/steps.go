@@ -22,22 +22,35 @@ func (model Model) buildSpace() statespace.Space[state] {
 	return space
 }
 
+func (model Model) newStartStep(name string, index int, ballot, precondition uint8) step {
+	name = fmt.Sprintf("%s starts with ballot %d", name, ballot)
+	if model.HasPreconditions {
+		name += fmt.Sprintf(" and precondition %d", precondition)
+	}
+	return statespace.NewStep(name,
+		func(current *state) bool {
+			awaitsLoss := model.Fault == LossBeyondBudget && model.Operations[index] == Expire && !current.hasHadFault
+			return current.requests[index].phase == unstarted && current.usedBallots&(1<<ballot) == 0 && !awaitsLoss &&
+				model.canReadPrecondition(current, index, precondition)
+		},
+		func(next *state) {
+			next.requests[index] = request{phase: preparing, ballot: ballot, precondition: precondition}
+			if model.Operations[index] == Purge {
+				next.requests[index] = request{phase: purging}
+			}
+			if model.IsReduced && len(model.Operations) == maxRequestCount {
+				next.usedBallots |= 1 << ballot
+			}
+			model.recordStart(next, index)
+		})
+}
+
 func (model Model) listCoordinatorSteps(name string, index int) (steps []step) {
-	for ballot := uint8(1); int(ballot) <= len(model.Operations); ballot++ {
-		steps = append(steps, statespace.NewStep(fmt.Sprintf("%s starts with ballot %d", name, ballot),
-			func(current *state) bool {
-				return current.requests[index].phase == unstarted && current.usedBallots&(1<<ballot) == 0
-			},
-			func(next *state) {
-				next.requests[index] = request{phase: preparing, ballot: ballot}
-				if model.Operations[index] == Purge {
-					next.requests[index] = request{phase: purging}
-				}
-				if model.IsReduced && len(model.Operations) == maxRequestCount {
-					next.usedBallots |= 1 << ballot
-				}
-				model.recordStart(next, index)
-			}))
+	maxBallot := uint8(len(model.Operations))
+	for ballot := range maxBallot {
+		for precondition := range maxBallot + 1 {
+			steps = append(steps, model.newStartStep(name, index, ballot+1, precondition))
+		}
 	}
 	return append(steps,
 		statespace.NewStep(name+" repeats its phase under the new map",
@@ -55,7 +68,7 @@ func (model Model) listCoordinatorSteps(name string, index int) (steps []step) {
 			func(current *state) bool { return current.requests[index].isRunning() },
 			func(next *state) {
 				next.requests[index].hasFailed = true
-				if model.hasGuard(FailedRequestStops) {
+				if model.hasGuard(FailedRequestStops) && !model.HasPreconditions {
 					next.requests[index].phase = ended
 				}
 			}))
@@ -65,6 +78,8 @@ func (model Model) hasQuorum(current *state, index int) bool {
 	coordinator := current.requests[index]
 	voteCount := coordinator.votes.countSlots()
 	switch {
+	case coordinator.hasTimedOut && model.hasGuard(TimeoutFollowsLastVote):
+		return false
 	case coordinator.phase == preparing && !model.hasGuard(PrepareNeedsDurableSet),
 		coordinator.phase == accepting && !model.hasGuard(AcceptNeedsDurableSet):
 		return voteCount >= model.getReadQuorumCount()
@@ -95,8 +110,15 @@ func (model Model) proposeValue(next *state, index int) {
 	coordinator := &next.requests[index]
 	read := coordinator.highest.value
 	changed := model.applyOperation(model.Operations[index], read)
-	coordinator.highest = proposal{}
-	next.hasDelayedErasure = next.hasDelayedErasure || model.Operations[index] == Expire && changed.deletion == due
+	if model.HasPreconditions {
+		changed = model.applyPrecondition(next, index, changed)
+	}
+	if model.Operations[index] == Expire && coordinator.isExpirySuspended {
+		changed = read
+	} else if model.Operations[index] == Expire && changed.deletion == due {
+		next.hasDelayedErasure = true
+	}
+	coordinator.highest, coordinator.precondition, coordinator.isExpirySuspended = proposal{}, 0, false
 	if changed == read && !model.hasGuard(UnchangedValueIsWritten) || changed.deletion == expired && !model.hasGuard(TombstoneFollowsAccept) {
 		model.completeWrite(next, index, changed)
 		return
@@ -168,6 +190,9 @@ func (model Model) storeVote(next *state, index, slot int) {
 	switch coordinator.phase {
 	case preparing:
 		coordinator.highest = mergeProposals(coordinator.highest, holder.accepted)
+		if holder.isExpirySuspended && model.hasGuard(PrepareReturnsSuspension) {
+			coordinator.isExpirySuspended = true
+		}
 		if model.hasGuard(PrepareStoresPromise) {
 			holder.promisedBallot = coordinator.ballot
 		}
@@ -175,62 +200,5 @@ func (model Model) storeVote(next *state, index, slot int) {
 		holder.mergeProposal(coordinator.proposed)
 	default:
 		holder.storeTombstone()
-	}
-}
-
-func (model Model) listFaultSteps() (steps []step) {
-	if !model.hasGuard(RecordIsNeverEvicted) {
-		steps = append(steps, statespace.NewStep("candidate 0 evicts a record that hides nothing",
-			func(current *state) bool { return current.candidates[0].accepted.value == value{deletion: undeleted} },
-			func(next *state) { next.candidates[0] = candidate{groupVersion: next.candidates[0].groupVersion} }))
-	}
-	if model.Fault == NoFault {
-		return steps
-	}
-	name := map[Fault]string{Replacement: "candidate 0 is replaced", RecordLoss: "candidate 0 loses its record"}[model.Fault]
-	steps = append(steps, statespace.NewStep(name, func(current *state) bool { return !current.hasHadFault }, model.injectFault))
-	for slot := range model.CandidateCount {
-		if slot > 0 || model.Fault == Replacement {
-			steps = append(steps, statespace.NewStep(fmt.Sprintf("candidate 0 pulls from the first holder of slot %d", slot),
-				model.canPull, func(next *state) { model.pullRecord(next, slot) }))
-		}
-	}
-	return steps
-}
-
-func (model Model) injectFault(next *state) {
-	next.hasHadFault = true
-	if model.Fault == Replacement {
-		next.candidates[previousIndex] = next.candidates[0]
-		next.groupVersion++
-	}
-	next.candidates[0] = candidate{isUnsynced: true, groupVersion: next.groupVersion}
-}
-
-// canPull lets a candidate that has lost a record wait until every phase that counts its earlier vote has ended.
-func (model Model) canPull(current *state) bool {
-	if model.Fault == RecordLoss && model.hasGuard(PullAfterLossAwaitsTimeout) &&
-		slices.ContainsFunc(current.requests[:], func(coordinator request) bool { return coordinator.votes&1 != 0 }) {
-		return false
-	}
-	return current.candidates[0].isUnsynced
-}
-
-// pullRecord is one call of a tombstone round. Like every call, it gives its receiver the caller's map.
-func (model Model) pullRecord(next *state, slot int) {
-	puller := &next.candidates[0]
-	source := next.getHolder(slot, 0)
-	source.groupVersion = next.groupVersion
-	puller.mergeProposal(source.accepted)
-	if model.hasGuard(PullCopiesPromise) {
-		puller.promisedBallot = max(puller.promisedBallot, source.promisedBallot)
-	}
-	if source.hasTombstone || puller.hasTombstone {
-		puller.storeTombstone()
-	}
-	next.pulledSlots |= 1 << slot
-	if next.pulledSlots.countSlots() >= model.getReadQuorumCount() {
-		puller.isUnsynced = false
-		next.pulledSlots = 0
 	}
 }
