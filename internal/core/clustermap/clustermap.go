@@ -193,6 +193,8 @@ type Map struct {
 	GatewayWeights []uint32
 	// Settings are in ascending order of key, then of node.
 	Settings []Setting
+	// Exchanges are the rest of a rebalance, in their order. All but the first are queued.
+	Exchanges []Exchange
 
 	// obsoleteVersion is the encoded version of a map that decoding has raised, or 0. A clone lacks it.
 	obsoleteVersion FormatVersion
@@ -230,6 +232,7 @@ func (m *Map) cloneSharingSlots() *Map {
 		Groups:           slices.Clone(m.Groups),
 		GatewayWeights:   slices.Clone(m.GatewayWeights),
 		Settings:         slices.Clone(m.Settings),
+		Exchanges:        cloneExchanges(m.Exchanges),
 		IsDemotionPaused: m.IsDemotionPaused,
 	}
 }

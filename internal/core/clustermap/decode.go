@@ -68,6 +68,9 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 	if len(d.data) > 0 {
 		m.Settings = readList(d, base.Settings, d.readSetting)
 	}
+	if len(d.data) > 0 && version >= FormatVersion4 {
+		m.Exchanges = readList(d, base.Exchanges, d.readExchange)
+	}
 	if len(d.data) > 0 {
 		d.setError("trailing bytes")
 	}
@@ -193,6 +196,27 @@ func (d *decoder) readController(controller *Controller) {
 
 func (d *decoder) readSetting(setting *Setting) {
 	*setting = Setting{Key: d.readString(), Node: NodeIndex(d.readInt(math.MaxInt32) - 1), Value: d.readString()}
+}
+
+func (d *decoder) readExchange(exchange *Exchange) {
+	*exchange = Exchange{
+		Donor:       d.readInt(math.MaxInt32),
+		Receiver:    d.readInt(math.MaxInt32),
+		SizeBytes:   int64(d.readUint(math.MaxInt64)),
+		Phase:       ExchangePhase(d.readUint(uint64(ExchangeMoving))),
+		IsCancelled: d.readUint(1) == 1,
+		MergedAt:    Epoch(d.readUint(math.MaxUint64)),
+		Groups:      readIndexes[uint32](d),
+		DonorNodes:  readIndexes[NodeIndex](d),
+		DonorGroups: readIndexes[uint32](d),
+	}
+}
+
+func readIndexes[T NodeIndex | uint32](d *decoder) (indexes []T) {
+	for range d.readInt(len(d.data)) {
+		indexes = append(indexes, T(d.readUint(math.MaxInt32)))
+	}
+	return indexes
 }
 
 func (d *decoder) readGroup(group *Group) {

@@ -25,8 +25,10 @@ import (
 //	             version, SlotSet of the slots that differ from the base, and for each of those
 //	             node<<1 | isMoving, then the previous node if isMoving.
 //	             A new group lists all its slots, which gives its width
-//	gateways     only if there are gateway weights or settings: list of: weight
-//	settings     only if there are settings: list of: key, node + 1, value
+//	gateways     only if this list or a later one has elements: list of: weight
+//	settings     likewise: list of: key, node + 1, value
+//	exchanges    likewise: list of: donor, receiver, size, phase, cancelled (0 or 1), epoch of the merge, then
+//	             its groups, the donor's nodes and the donor's groups, each as a count and the values
 //	checksum     4 bytes, little endian: CRC-32C of all preceding bytes
 //
 // A list is its length, then each element that differs from the base or extends
@@ -83,11 +85,14 @@ func encodeMap(magic string, base, target *Map) []byte {
 	writeList(e, base.Nodes, target.Nodes, isEqual, e.writeNode)
 	writeList(e, base.Controllers, target.Controllers, isEqual, e.writeController)
 	writeList(e, base.Groups, target.Groups, isGroupEqual, e.writeGroup)
-	if len(target.GatewayWeights)+len(target.Settings) > 0 {
+	if len(target.GatewayWeights)+len(target.Settings)+len(target.Exchanges) > 0 {
 		writeList(e, nil, target.GatewayWeights, isEqual, func(_, weight uint32) { e.writeUint(uint64(weight)) })
 	}
-	if len(target.Settings) > 0 {
+	if len(target.Settings)+len(target.Exchanges) > 0 {
 		writeList(e, base.Settings, target.Settings, isEqual, e.writeSetting)
+	}
+	if len(target.Exchanges) > 0 {
+		writeList(e, base.Exchanges, target.Exchanges, isExchangeEqual, e.writeExchange)
 	}
 	return binary.LittleEndian.AppendUint32(e.data, computeChecksum(e.data))
 }
@@ -97,6 +102,12 @@ func isEqual[T comparable](a, b T) bool { return a == b }
 func isGroupEqual(a, b Group) bool {
 	return a.Cell == b.Cell && a.UploadWeight == b.UploadWeight && a.Created == b.Created &&
 		a.Version == b.Version && a.UnmovedSlots == b.UnmovedSlots && slices.Equal(a.Slots, b.Slots)
+}
+
+func isExchangeEqual(a, b Exchange) bool {
+	return a.Donor == b.Donor && a.Receiver == b.Receiver && a.SizeBytes == b.SizeBytes && a.Phase == b.Phase &&
+		a.IsCancelled == b.IsCancelled && a.MergedAt == b.MergedAt &&
+		slices.Equal(a.Groups, b.Groups) && slices.Equal(a.DonorNodes, b.DonorNodes) && slices.Equal(a.DonorGroups, b.DonorGroups)
 }
 
 type encoder struct{ data []byte }
@@ -158,6 +169,24 @@ func (e *encoder) writeSetting(_, setting Setting) {
 	e.writeStrings(setting.Key)
 	e.writeInts(int(setting.Node) + 1)
 	e.writeStrings(setting.Value)
+}
+
+func (e *encoder) writeExchange(_, exchange Exchange) {
+	e.writeInts(exchange.Donor, exchange.Receiver)
+	e.writeUint(uint64(exchange.SizeBytes))
+	e.writeUint(uint64(exchange.Phase))
+	e.writeBool(exchange.IsCancelled)
+	e.writeUint(uint64(exchange.MergedAt))
+	writeIndexes(e, exchange.Groups)
+	writeIndexes(e, exchange.DonorNodes)
+	writeIndexes(e, exchange.DonorGroups)
+}
+
+func writeIndexes[T NodeIndex | uint32](e *encoder, indexes []T) {
+	e.writeInts(len(indexes))
+	for _, index := range indexes {
+		e.writeUint(uint64(index))
+	}
 }
 
 func (e *encoder) writeGroup(base, group Group) {

@@ -9,7 +9,7 @@ import (
 // Validate checks the invariants in the package comment, and that every index
 // is in range. It is not a query: the map may still be modified afterwards.
 func (m *Map) Validate() error {
-	for _, validate := range []func() error{m.validateHeader, m.validateMembers, m.validateGroups, m.validateSettings} {
+	for _, validate := range []func() error{m.validateHeader, m.validateMembers, m.validateGroups, m.validateSettings, m.validateExchanges} {
 		if err := validate(); err != nil {
 			return fmt.Errorf("invalid cluster map: epoch=%d: %w", m.Epoch, err)
 		}

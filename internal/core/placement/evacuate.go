@@ -6,7 +6,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
-// evacuateSlots moves slots away from the nodes that are not active, and returns
+// evacuateSlots moves slots away from the nodes that are not members, and returns
 // how many must wait. Failed nodes go first, because their slots lack data and
 // spare machines may be scarce.
 func (p *pool) evacuateSlots() (deferredCount int) {
@@ -17,11 +17,11 @@ func (p *pool) evacuateSlots() (deferredCount int) {
 func (p *pool) evacuateNodes(isServing bool) (deferredCount int) {
 	for _, group := range p.groups {
 		for position, slot := range p.getSlots(group) {
-			if slot.Node == clustermap.NoNode || p.memberByNode[slot.Node] != nil ||
+			if slot.Node == clustermap.NoNode || p.getMember(slot.Node) != nil ||
 				p.m.Nodes[slot.Node].State.IsServing() != isServing {
 				continue
 			}
-			if p.needsReversal(slot, position) {
+			if p.needsReversal(slot, position) || p.leavesItsSide(slot) {
 				p.reverseMove(group, position)
 			} else if receiver := p.chooseReceiver(group, position); receiver != nil {
 				p.assignSlot(group, position, receiver)
@@ -37,14 +37,24 @@ func (p *pool) evacuateNodes(isServing bool) (deferredCount int) {
 // or to that receiver, because it is active again and the draining node is too full for its handoff.
 func (p *pool) needsReversal(slot clustermap.Slot, position int) bool {
 	return p.hasDownCandidateReceiver(slot, position, clustermap.StateDraining) ||
-		position < clustermap.CandidateCount && slot.Previous != clustermap.NoNode && p.memberByNode[slot.Previous] != nil &&
+		position < clustermap.CandidateCount && slot.Previous != clustermap.NoNode && p.getMember(slot.Previous) != nil &&
 			p.m.Nodes[slot.Node].State == clustermap.StateDraining && p.isNodeFull(slot.Node)
+}
+
+// leavesItsSide reports whether slot moves from a member with space to the other side of an exchange, as after a cancellation.
+// Its reversal saves two copies.
+func (p *pool) leavesItsSide(slot clustermap.Slot) bool {
+	if slot.Previous == clustermap.NoNode || !p.isOnOtherSide(slot.Node) {
+		return false
+	}
+	source := p.getMember(slot.Previous)
+	return source != nil && !source.isOutOfSpace
 }
 
 func (p *pool) reverseMove(group uint32, position int) {
 	slot := &p.getSlots(group)[position]
 	slot.Node, slot.Previous = slot.Previous, slot.Node
-	if receiver := p.memberByNode[slot.Node]; receiver != nil {
+	if receiver := p.getMember(slot.Node); receiver != nil {
 		receiver.countSlots(position, 1)
 	}
 }
@@ -53,7 +63,7 @@ func (p *pool) reverseMove(group uint32, position int) {
 // That node may have the last replica of an upload, so it must stay listed.
 func (p *pool) hasDownCandidateReceiver(slot clustermap.Slot, position int, previousState clustermap.NodeState) bool {
 	return position < clustermap.CandidateCount && slot.Previous != clustermap.NoNode &&
-		p.m.Nodes[slot.Previous].State == previousState && p.m.Nodes[slot.Node].State == clustermap.StateDown
+		p.getState(slot.Previous) == previousState && p.m.Nodes[slot.Node].State == clustermap.StateDown
 }
 
 // chooseReceiver returns the member that should take a slot from a node that is
@@ -75,8 +85,8 @@ func (p *pool) findBestReceiver(group uint32, position int) *member {
 	}
 	// The new node of a move has failed. An active previous node still has most
 	// of the data, so the move is reversed.
-	if slot.Previous != clustermap.NoNode && p.memberByNode[slot.Previous] != nil {
-		return p.memberByNode[slot.Previous]
+	if slot.Previous != clustermap.NoNode && p.getMember(slot.Previous) != nil {
+		return p.getMember(slot.Previous)
 	}
 	var best *member
 	bestNeed := math.Inf(-1)

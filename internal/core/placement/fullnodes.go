@@ -35,8 +35,8 @@ func (p *pool) markFullMembers(change Change) {
 	}
 	for _, group := range p.groups {
 		for _, slot := range p.getSlots(group) {
-			if slot.Previous != clustermap.NoNode && p.memberByNode[slot.Node] != nil {
-				p.memberByNode[slot.Node].reserveSlot()
+			if slot.Previous != clustermap.NoNode && p.getMember(slot.Node) != nil {
+				p.getMember(slot.Node).reserveSlot()
 			}
 		}
 	}
@@ -54,7 +54,7 @@ func (p *pool) estimateSlotBytes(storedBytes map[clustermap.NodeIndex]int64) flo
 	}
 	var totalBytes int64
 	for index, node := range p.m.Nodes {
-		if node.Region == p.region && node.Cell == p.m.Groups[p.groups[0]].Cell && node.State != clustermap.StateRemoved {
+		if node.Region == p.region && node.Cell == p.cell && node.State != clustermap.StateRemoved {
 			totalBytes += storedBytes[clustermap.NodeIndex(index)]
 		}
 	}
@@ -71,10 +71,10 @@ func (p *pool) relieveReceivers() {
 			if slot.Previous == clustermap.NoNode {
 				continue
 			}
-			receiver := p.memberByNode[slot.Node]
+			receiver := p.getMember(slot.Node)
 			switch {
 			case receiver == nil || !receiver.isOutOfSpace:
-				isSending[p.memberByNode[slot.Previous]] = true
+				isSending[p.getMember(slot.Previous)] = true
 			case p.canReturnSlot(group, position):
 				receiver.countSlots(position, -1)
 				p.reverseMove(group, position)
@@ -100,7 +100,7 @@ func (p *pool) canReturnSlot(group uint32, position int) bool {
 	if !p.m.Nodes[source].State.IsServing() || p.isNodeFull(source) {
 		return false
 	}
-	return p.memberByNode[source] != nil ||
+	return p.getMember(source) != nil ||
 		slices.ContainsFunc(p.members, func(other *member) bool { return !other.isFull && p.canReceive(slots, position, other) })
 }
 
@@ -134,7 +134,7 @@ func (p *pool) isUnblockedMove(slot clustermap.Slot) bool {
 	if slot.Previous == clustermap.NoNode {
 		return false
 	}
-	receiver := p.memberByNode[slot.Node]
+	receiver := p.getMember(slot.Node)
 	return receiver == nil || !receiver.isOutOfSpace || p.m.Nodes[slot.Previous].State.IsServing()
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestGrowthOfSmallClusterFormsCell(t *testing.T) {
@@ -80,5 +79,13 @@ func TestImportFromSmallerClusterUsesEveryCell(t *testing.T) {
 func TestImportIntoGrownClusterUsesEveryCell(t *testing.T) {
 	f := fleet{9, 16, 1, false}
 	grown := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(16, 16), Grow: true}).Map
-	knownbug.ExpectFailure(t, checkImportBalance(grown, 9*groupsPerNode))
+	cluster := newStoredCluster(t, grown)
+	for group := range 9 * groupsPerNode {
+		cluster.slotBytes[group] = testCapacityBytes / 64
+	}
+	cluster.startRebalance(DefaultDonorCount)
+	cluster.completeRebalance()
+	if err := checkImportBalance(cluster.m, 9*groupsPerNode); err != nil {
+		t.Error(err)
+	}
 }

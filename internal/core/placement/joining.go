@@ -74,7 +74,7 @@ func EstimateJoiningSlots(m *clustermap.Map) (slotCount int) {
 	if !slices.ContainsFunc(m.Nodes, isActiveAndJoining) {
 		return 0
 	}
-	for _, pool := range buildPools(m) {
+	for _, pool := range buildPools(getSplitView(m)) {
 		for _, member := range pool.members {
 			if member.isJoining {
 				slotCount += max(1, int(member.getDeficit()))

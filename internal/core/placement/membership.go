@@ -35,7 +35,7 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	markJoining(next, added, rebuiltRegion)
 	hasDepartures := len(change.Drain) > 0 || len(change.Remove) > 0 || rebuiltRegion != noRegion
-	// Slots never move between cells, so nodes that a full cell excludes can only fill with new groups.
+	// A change moves no slot between cells, so nodes that a full cell excludes can only fill with new groups.
 	var hasFullCell bool
 	switch {
 	case change.Hold:
@@ -54,6 +54,9 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	if len(change.Drain)+len(change.Remove) > 0 {
 		mergeDepartingCells(next, change.FreeBytes)
+		if err := dropExchangesOfDepartedCells(next); err != nil {
+			return noRegion, err
+		}
 		if err := checkMergedCellsRun(current, next, change.IsSilent); err != nil {
 			return noRegion, err
 		}
@@ -160,8 +163,8 @@ func isDraining(node clustermap.Node) bool {
 	return node.State == clustermap.StateDraining || node.ResumesDraining
 }
 
-// checkSpareMachines verifies that every slot of a draining or removed node can
-// move later. A slot never moves within a machine, so the node's cell needs
+// checkSpareMachines verifies that every slot of a draining or removed node, or on the other side of
+// a split view, can move later. A slot never moves within a machine, so the group's cell needs
 // as many other machines in that region as the slot's group is wide.
 func checkSpareMachines(m *clustermap.Map) error {
 	stayingMachines := make([][clustermap.RegionCount][]int, countCells(m))
@@ -173,12 +176,16 @@ func checkSpareMachines(m *clustermap.Map) error {
 	for _, group := range slices.Backward(m.Groups) { // The error names the widest.
 		for _, slot := range group.Slots {
 			for _, holder := range [...]clustermap.NodeIndex{slot.Node, slot.Previous} {
-				// A draining previous holder gets the slot back if the receiver goes down.
-				if holder == clustermap.NoNode || isStaying(m.Nodes[holder]) || holder == slot.Previous && !isDraining(m.Nodes[holder]) {
+				if holder == clustermap.NoNode {
 					continue
 				}
 				node := m.Nodes[holder]
-				machines := stayingMachines[node.Cell][node.Region]
+				// A departing previous holder gets the slot back if the receiver goes down.
+				isDeparting := isDraining(node) || isStaying(node) && node.Cell != group.Cell
+				if !isDeparting && (holder == slot.Previous || node.State != clustermap.StateRemoved) {
+					continue
+				}
+				machines := stayingMachines[group.Cell][node.Region]
 				machineCount := len(machines)
 				if slices.Contains(machines, node.Machine) {
 					machineCount--
@@ -191,7 +198,7 @@ func checkSpareMachines(m *clustermap.Map) error {
 				if width := group.GetWidth(); machineCount < width {
 					return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
 						"but stripe width %d needs %d: add %d more to that cell first, or name all its nodes to move its videos to another cell",
-						node.Name, node.Cell, machineCount, m.Regions[node.Region], width, width, width-machineCount)
+						node.Name, group.Cell, machineCount, m.Regions[node.Region], width, width, width-machineCount)
 				}
 			}
 		}

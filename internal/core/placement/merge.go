@@ -23,7 +23,8 @@ func mergeDepartingCells(m *clustermap.Map, freeBytes map[clustermap.NodeIndex]i
 			continue
 		}
 		if receiver, isFound := chooseReceivingCell(m, maxWidth, freeBytes); isFound {
-			mergeCell(m, cell, receiver)
+			renumberCell(m, cell, receiver)
+			m.GatewayWeights = nil
 		}
 	}
 }
@@ -45,7 +46,7 @@ func chooseReceivingCell(m *clustermap.Map, width int, freeBytes map[clustermap.
 	return receiver, isFound
 }
 
-func mergeCell(m *clustermap.Map, cell, receiver int) {
+func renumberCell(m *clustermap.Map, cell, receiver int) {
 	for index := range m.Nodes {
 		if m.Nodes[index].Cell == cell {
 			m.Nodes[index].Cell = receiver
@@ -56,7 +57,6 @@ func mergeCell(m *clustermap.Map, cell, receiver int) {
 			m.Groups[index].Cell = receiver
 		}
 	}
-	m.GatewayWeights = nil
 }
 
 // abandonsSilentCells reports whether change accepts data loss, and removes only whole cells in which no node runs.
@@ -114,16 +114,27 @@ func checkMergedCellsRun(current, next *clustermap.Map, isSilent map[clustermap.
 		if !isReceiver[next.Groups[index].Cell] {
 			continue
 		}
-		var silent clustermap.SlotSet
-		for slotIndex, slot := range group.Slots {
-			if isSilent[slot.Node] && next.Nodes[slot.Node].State != clustermap.StateRemoved {
-				silent = silent.With(slotIndex)
-			}
-		}
-		if !current.IsWithinFaultBudget(uint32(index), silent) {
+		if !current.IsWithinFaultBudget(uint32(index), selectSilentSlots(current, next, uint32(index), isSilent)) {
 			return fmt.Errorf("cell %d cannot merge, because more than one region plus two machines of group %d are silent: "+
 				"start its nodes; a cell in which no node runs is removed only with --accept-data-loss", group.Cell, index)
 		}
 	}
 	return nil
+}
+
+// selectSilentSlots returns the slots of group in current whose holder is silent, and is not removed in next.
+func selectSilentSlots(current, next *clustermap.Map, group uint32, isSilent map[clustermap.NodeIndex]bool) clustermap.SlotSet {
+	return selectSlots(current, group, func(node clustermap.NodeIndex) bool {
+		return isSilent[node] && next.Nodes[node].State != clustermap.StateRemoved
+	})
+}
+
+// selectSlots returns the slots of group whose current holder satisfies isSelected.
+func selectSlots(m *clustermap.Map, group uint32, isSelected func(clustermap.NodeIndex) bool) (selected clustermap.SlotSet) {
+	for index, slot := range m.Groups[group].Slots {
+		if isSelected(slot.Node) {
+			selected = selected.With(index)
+		}
+	}
+	return selected
 }

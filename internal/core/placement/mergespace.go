@@ -13,6 +13,9 @@ const mergeHeadroom = 1.1
 // CheckMergeSpace returns an error if next merges a cell of current into one that lacks the space for its records.
 // Nothing undoes a merge. next is the result of change, whose reports of space it reads.
 func CheckMergeSpace(current, next *clustermap.Map, change Change) error {
+	if next.GetActiveExchange() != nil {
+		current, next = getSplitView(current), getSplitView(next)
+	}
 	isReceiver := findReceivingCells(current, next)
 	if len(isReceiver) == 0 || abandonsSilentCells(current, next, change) {
 		return nil

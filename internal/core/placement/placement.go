@@ -13,11 +13,13 @@
 //   - In a group that lacks more candidates than the fault budget, no move from a
 //     running node starts while a silent node of that region holds a slot.
 //   - A joining node receives no slot.
+//   - During an exchange, a slot moves to its group's side, unless a move is reversed.
 //   - A move that cannot start now is deferred. The planner keeps no state: an
 //     empty Change derives the remaining moves from the map.
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -169,13 +171,20 @@ func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 // the deferred moves that have become possible, so an empty Change continues
 // earlier ones.
 func PlanChange(current *clustermap.Map, change Change) (Plan, error) {
-	plan, err := planChange(current, change)
+	plan, err := planChange(getSplitView(current), change)
+	if errors.Is(err, errSideDeparts) && change.AcceptsDataLoss {
+		// The moves of a lost side never end. Its cell stays merged, as that of any departing cell does.
+		merged := current.Clone()
+		merged.Exchanges = nil
+		plan, err = planChange(merged, change)
+	}
 	if err != nil {
 		return Plan{}, fmt.Errorf("plan membership change: %w", err)
 	}
 	return plan, nil
 }
 
+// planChange takes the split view of the current map.
 func planChange(current *clustermap.Map, change Change) (Plan, error) {
 	next := current.Clone()
 	next.Epoch++
@@ -218,6 +227,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		}
 	}
 	plan.recordDifferences(current)
+	mergeSides(next)
 	return plan, next.Validate()
 }
 

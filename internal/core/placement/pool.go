@@ -51,13 +51,14 @@ func (m *member) countSlots(position, delta int) {
 // so a node gets its share of each.
 type pool struct {
 	m      *clustermap.Map
+	cell   int
 	region int
 	width  int
 	random *rand.Rand
 
 	members      []*member
 	machines     [][]*member // members, grouped by machine
-	memberByNode []*member   // indexed by NodeIndex; nil unless the node is active
+	memberByNode []*member   // indexed by NodeIndex, and shared by the pools of one width
 
 	groups           []uint32
 	unassignedGroups []uint32 // the groups that have no holders yet
@@ -82,7 +83,7 @@ func buildPoolsOfWidth(m *clustermap.Map, width int) []*pool {
 	for index := range pools {
 		random := rand.New(rand.NewPCG(uint64(m.Epoch), uint64(index)))
 		pools[index] = &pool{
-			m: m, region: index % clustermap.RegionCount, width: width, random: random, memberByNode: memberByNode,
+			m: m, cell: index / clustermap.RegionCount, region: index % clustermap.RegionCount, width: width, random: random, memberByNode: memberByNode,
 		}
 	}
 	for index, node := range m.Nodes {
@@ -118,6 +119,25 @@ func (p *pool) addMember(index clustermap.NodeIndex) {
 	p.machines = append(p.machines, []*member{added})
 }
 
+// getMember returns nil unless node is active and in the pool's cell.
+func (p *pool) getMember(node clustermap.NodeIndex) *member {
+	if p.isOnOtherSide(node) {
+		return nil
+	}
+	return p.memberByNode[node]
+}
+
+// isOnOtherSide is true for a holder only in the split view of an exchange.
+func (p *pool) isOnOtherSide(node clustermap.NodeIndex) bool { return p.m.Nodes[node].Cell != p.cell }
+
+// getState returns the state of a holder with regard to the pool's groups.
+func (p *pool) getState(node clustermap.NodeIndex) clustermap.NodeState {
+	if state := p.m.Nodes[node].State; state != clustermap.StateActive || !p.isOnOtherSide(node) {
+		return state
+	}
+	return clustermap.StateDraining
+}
+
 func (p *pool) addGroup(group uint32) {
 	p.groups = append(p.groups, group)
 	slots := p.getSlots(group)
@@ -126,7 +146,7 @@ func (p *pool) addGroup(group uint32) {
 		return
 	}
 	for position, slot := range slots {
-		if holder := p.memberByNode[slot.Node]; holder != nil {
+		if holder := p.getMember(slot.Node); holder != nil {
 			holder.countSlots(position, 1)
 			if created := p.m.Groups[group].Created; slot.Previous == clustermap.NoNode && (holder.firstCreated == 0 || created < holder.firstCreated) {
 				holder.firstCreated = created
@@ -177,8 +197,8 @@ func (p *pool) getRoleDeficit(m *member, role int) float64 {
 // stays listed: the previous one if a move is in progress, else the current one.
 func (p *pool) assignSlot(group uint32, position int, receiver *member) {
 	slot := &p.getSlots(group)[position]
-	if slot.Node != clustermap.NoNode && p.memberByNode[slot.Node] != nil {
-		p.memberByNode[slot.Node].countSlots(position, -1)
+	if slot.Node != clustermap.NoNode && p.getMember(slot.Node) != nil {
+		p.getMember(slot.Node).countSlots(position, -1)
 	}
 	hasData := p.m.Groups[group].Created != p.m.Epoch
 	if hasData && (slot.Previous == clustermap.NoNode || slot.Previous == receiver.node || p.hasDownCandidateReceiver(*slot, position, clustermap.StateRemoved)) {

@@ -79,7 +79,7 @@ func (p *pool) listMemberSlots() map[*member]*[roleCount][]slotAddress {
 			continue
 		}
 		for position, slot := range p.getSlots(group) {
-			if holder := p.memberByNode[slot.Node]; holder != nil {
+			if holder := p.getMember(slot.Node); holder != nil {
 				list := &slotsByMember[holder][getRole(position)]
 				*list = append(*list, slotAddress{group, position})
 			}

@@ -38,7 +38,7 @@ func RelocateNodes(current *clustermap.Map, locations []Location) (*clustermap.M
 		}
 	}
 	if hasJoinedMachine {
-		if err := checkSpareMachines(next); err != nil {
+		if err := checkSpareMachines(getSplitView(next)); err != nil {
 			return nil, err
 		}
 	}

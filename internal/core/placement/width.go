@@ -33,7 +33,7 @@ func ChooseWidth(machineCount int) int {
 // RecommendWidth returns ChooseWidth for the smallest cell of m, or m.UploadWidth if that is wider.
 func RecommendWidth(m *clustermap.Map) int {
 	machineCount := len(m.Machines)
-	for _, machineCounts := range countActiveMachinesByCell(m) {
+	for _, machineCounts := range countActiveMachinesByCell(getSplitView(m)) {
 		machineCount = min(machineCount, slices.Min(machineCounts[:]))
 	}
 	return max(m.UploadWidth, ChooseWidth(machineCount))
