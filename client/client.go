@@ -59,7 +59,8 @@ type Options struct {
 	DeletesS3Videos bool
 	// IsBatch marks every read as part of a scan, such as an export. Nodes give
 	// it only their spare capacity, count no view, and cache nothing for it. While
-	// they refuse viewers, they refuse its new reads too.
+	// they refuse viewers, they refuse its new reads too. A refused download
+	// then waits for up to an hour, or until its context ends, and uses no attempt.
 	IsBatch bool
 
 	// MaxAttempts limits consecutive failed attempts of an operation. Default 8.

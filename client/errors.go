@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -44,6 +45,8 @@ const (
 	maxProblemBytes = 64 << 10
 	// maxRetryAfter bounds the delay that a response can impose.
 	maxRetryAfter = 30 * time.Second
+	// overloadDetailPrefix distinguishes the 503 of an overload from that of an unreachable or lost video.
+	overloadDetailPrefix = "the node is overloaded"
 )
 
 // StatusError is an HTTP error response. It matches the error variable that
@@ -56,7 +59,8 @@ type StatusError struct {
 	// RetryAfter is zero if the response had no such header.
 	RetryAfter time.Duration
 
-	location string // It contains the video ID.
+	location   string // It contains the video ID.
+	isShedRead bool   // An overloaded node has refused a GET.
 }
 
 // Error names the endpoint, the status and the cause.
@@ -99,6 +103,8 @@ func readStatusError(endpoint, method string, response *http.Response, body io.R
 		Detail:     details.Detail,
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"), time.Now()),
 		location:   response.Header.Get("Location"),
+		isShedRead: method == http.MethodGet && response.StatusCode == http.StatusServiceUnavailable &&
+			strings.HasPrefix(details.Detail, overloadDetailPrefix),
 	}
 	// A node, net/http and nginx all name the protocol when their TLS port gets a plain request.
 	// The response to a HEAD has no body for that, but the request has nothing else that could be malformed.

@@ -17,6 +17,8 @@ import (
 const (
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = 2 * time.Second
+	// batchOverloadTimeout is how long one operation of a batch client waits for spare capacity.
+	batchOverloadTimeout = time.Hour
 )
 
 // failover is the retry state of one operation. It is not safe for concurrent use.
@@ -32,6 +34,7 @@ type failover struct {
 	retryAfterCount  int
 	wrongSchemeCount int
 	hasHedged        bool
+	overloadWaitTime time.Duration // See tryWaitForCapacity.
 
 	refusedBy *endpoint // The endpoint whose Retry-After was the latest failure, or nil.
 	// hasUnchargedRetry is set during a retry that costs the budget only if it is refused too.
@@ -111,7 +114,23 @@ func (c *Client) executeRequest(ctx context.Context, set *endpointSet, r request
 
 func (f *failover) getEndpoint() *endpoint { return f.set.endpoints[f.index] }
 
-func (f *failover) recordProgress() { f.failureCount, f.retryAfterCount, f.wrongSchemeCount = 0, 0, 0 }
+func (f *failover) recordProgress() {
+	f.failureCount, f.retryAfterCount, f.wrongSchemeCount, f.overloadWaitTime = 0, 0, 0, 0
+}
+
+// tryWaitForCapacity reports whether failure is an overload's refusal of a batch read, and then waits for its Retry-After.
+// Nodes refuse such reads first, so the retry counts toward neither Options.MaxAttempts nor the retry budget.
+func (f *failover) tryWaitForCapacity(ctx context.Context, failure error) bool {
+	statusError, isStatus := errors.AsType[*StatusError](failure)
+	if !f.client.options.IsBatch || !isStatus || !statusError.isShedRead || f.overloadWaitTime >= batchOverloadTimeout {
+		return false
+	}
+	delay := f.computeDelay(max(getRetryAfter(failure), time.Second), true)
+	f.overloadWaitTime += delay
+	f.selectNext()
+	wait.Sleep(ctx, delay)
+	return true
+}
 
 // prepareRetry records a failure of the current endpoint, selects the next one
 // and waits as long as necessary. It returns an error if the operation must end.
@@ -128,6 +147,9 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	f.wrongSchemeCount = 0
 	f.refusedBy = nil
 	f.getEndpoint().recordError(failure)
+	if f.tryWaitForCapacity(ctx, failure) {
+		return ctx.Err()
+	}
 	retryAfter := getRetryAfter(failure)
 	if retryAfter > 0 {
 		f.retryAfterCount++
