@@ -1,13 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/url"
 	"path/filepath"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -20,8 +24,45 @@ func CheckConfiguration(configuration config.Config, options RunOptions, logger 
 	if err := process.loadCredentials(); err != nil {
 		return err
 	}
-	_, certificateErr := process.loadListenerCertificates()
+	certificates, certificateErr := process.loadListenerCertificates()
+	if certificates.publicCertificate != nil {
+		certificateErr = errors.Join(certificateErr, checkPublicHost(configuration, certificates.publicCertificate))
+	}
 	return errors.Join(certificateErr, configuration.CheckNodeListeners(), checkStorage(configuration, options))
+}
+
+// checkPublicHost fails if certificate lacks the host of the node's URL, for which a running node only logs an error.
+// A URL without https or a DNS name is no public URL, and precedes `cluster set-urls`.
+func checkPublicHost(configuration config.Config, certificate *secrets.PublicCertificate) error {
+	bootstrapMap, err := readMap(configuration.MapFile)
+	if err != nil {
+		return err
+	}
+	latestMap := slices.MaxFunc(append(readStoredMaps(configuration), bootstrapMap), func(left, right *clustermap.Map) int {
+		return cmp.Compare(left.Epoch, right.Epoch)
+	})
+	index, isMember := latestMap.FindNode(configuration.Name)
+	if !isMember {
+		return nil
+	}
+	publicURL, err := url.Parse(latestMap.Nodes[index].URL)
+	if err != nil || publicURL.Scheme != "https" || net.ParseIP(publicURL.Hostname()) != nil {
+		return err
+	}
+	if _, err := certificate.Renew(publicURL.Hostname()); err != nil {
+		return fmt.Errorf("%w; replace the certificate, or change url=%q with `cluster set-urls`", err, publicURL)
+	}
+	return nil
+}
+
+// readStoredMaps returns the readable copies of the cluster map on the node's volumes.
+func readStoredMaps(configuration config.Config) (storedMaps []*clustermap.Map) {
+	for _, directory := range slices.Concat(configuration.Storage.FastDirectories, configuration.Storage.CapacityDirectories) {
+		if storedMap, err := readMap(filepath.Join(directory, mapDirectoryName, mapstore.FileName)); err == nil {
+			storedMaps = append(storedMaps, storedMap)
+		}
+	}
+	return storedMaps
 }
 
 func checkStorage(configuration config.Config, options RunOptions) error {
@@ -63,12 +104,10 @@ func checkStripeWidth(configuration config.Config) error {
 	}
 	err = configuration.Stripe.CheckWidth(bootstrapMap.ListWidths())
 	// The width may have been raised since the bootstrap map was written.
-	hasMatchingMap := func(directory string) bool {
-		storedMap, err := readMap(filepath.Join(directory, mapDirectoryName, mapstore.FileName))
-		return err == nil && configuration.Stripe.CheckWidth(storedMap.ListWidths()) == nil
+	hasWidth := func(storedMap *clustermap.Map) bool {
+		return configuration.Stripe.CheckWidth(storedMap.ListWidths()) == nil
 	}
-	directories := slices.Concat(configuration.Storage.FastDirectories, configuration.Storage.CapacityDirectories)
-	if err != nil && slices.ContainsFunc(directories, hasMatchingMap) {
+	if err != nil && slices.ContainsFunc(readStoredMaps(configuration), hasWidth) {
 		return nil
 	}
 	return err
