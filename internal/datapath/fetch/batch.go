@@ -87,6 +87,9 @@ func (message *shardMessage) addRequest(fetch *Fetch, tag int, request *wire.Rea
 
 func (message *shardMessage) sendMessage(loop *eventloop.Loop, options peer.Options) {
 	message.sentAt = loop.GetTime()
+	if message.request.Priority == wire.PriorityBackground { // It waits behind every viewer, and a timeout marks its holder as stalled.
+		options.Timeout = backgroundTimeout
+	}
 	peer.StartOnLoop(loop, message.view, message.node, wire.ReadShards, &message.request, options, &message.pending)
 }
 

@@ -72,9 +72,15 @@ func (fetch *Fetch) recordViewOutcome() {
 func (machine *Machine) addViewer(now time.Duration) (needsAdvance bool) {
 	wasBatch := machine.isBatchRead()
 	machine.goal.Request.IsBatch = false
-	if !wasBatch || machine.state != stateDelegate {
+	switch chunkRange := &machine.goal.Request.Range; {
+	case wasBatch && machine.state == stateDelegate:
+		machine.enterState(now, stateDelegate) // The repeated request joins the resolver's flight, and raises that too.
+	case wasBatch && machine.isPlanned && (machine.state == stateHead || machine.state == stateGather && chunkRange.Count == 1):
+		// Queued disk reads keep their class, so late ones are repeated. A longer rebuild would cost the links too much.
+		roundTrip := machine.driver.GetCrossRegionRoundTrip(machine.getGroup())
+		machine.repeatReadsAt = machine.stateStartedAt + computeBatchLatency(chunkRange.GetSizeBytes(), roundTrip)
+	default:
 		return false
 	}
-	machine.enterState(now, stateDelegate) // The repeated request joins the resolver's flight, and raises that too.
 	return true
 }

@@ -124,7 +124,7 @@ func (machine *Machine) planDelegate() {
 	case isHedgeLocal:
 		shardLatency := machine.driver.EstimateLink(resolvers[0].node, machine.getShardBytes()).usualLatency
 		resolvers[0].limit = min(shardLatency+localStartMargin, resolverLimit)
-	case machine.isResolverReplaceable() && machine.answer.Route.IsCommitted:
+	case machine.isResolverReplaceable() && machine.answer.Route.IsCommitted && machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes:
 		machine.limitSlowResolver(resolvers)
 	}
 }

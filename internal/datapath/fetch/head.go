@@ -73,7 +73,7 @@ func (machine *Machine) planHead() {
 		}
 		link := machine.driver.EstimateLink(holders.Node, chunkRange.GetSizeBytes())
 		diskAllowance := headDiskAllowance + machine.getDiskAllowance(region)
-		if machine.isBackground() {
+		if machine.isBackground() || machine.isBatchRead() {
 			diskAllowance = backgroundLimit
 		}
 		plan.latencies[region] = regionLatency{minimum: link.roundTrip, limit: link.latencyLimit + diskAllowance, diskAllowance: diskAllowance}

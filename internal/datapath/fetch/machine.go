@@ -68,7 +68,8 @@ type progress struct {
 
 	state          state
 	stateStartedAt time.Duration
-	sentCount      int // The requests of this state.
+	sentCount      int           // The requests of this state.
+	repeatReadsAt  time.Duration // See addViewer.
 	// isPlanned is false until the state has its reservation and its sources.
 	isPlanned, isAwaitingGrant       bool
 	hasTicket                        bool // Between driver.ReserveBytes and driver.ReleaseBytes.
@@ -123,6 +124,9 @@ func (machine *Machine) advanceState(now time.Duration) (checkAt time.Duration) 
 		switch {
 		case isDue(machine.failAt, now):
 			machine.expireFetch(now)
+		case isDue(machine.repeatReadsAt, now):
+			machine.shards.releaseShards()
+			machine.enterState(now, machine.state)
 		case machine.state == stateBackoff && now < machine.retryAt:
 			return selectEarlier(machine.retryAt, machine.failAt)
 		case machine.state == stateBackoff:
@@ -135,7 +139,7 @@ func (machine *Machine) advanceState(now time.Duration) (checkAt time.Duration) 
 			machine.planState(now)
 		default:
 			if checkDelay := machine.askSources(now); checkDelay > 0 {
-				return selectEarlier(now+checkDelay, machine.runSideTasks(now))
+				return selectEarlier(selectEarlier(now+checkDelay, machine.repeatReadsAt), machine.runSideTasks(now))
 			}
 			machine.leaveExhaustedState(now)
 		}
@@ -202,11 +206,12 @@ func (machine *Machine) getGroup() uint32 { return machine.goal.Request.Range.ID
 
 // enterState abandons the calls of the current state, which may be next itself, and reserves what next needs.
 func (machine *Machine) enterState(now time.Duration, next state) {
-	if machine.isPlanned && machine.state != stateDelegate && machine.plan.isComplete() {
+	if machine.isPlanned && machine.state != stateDelegate && !machine.isBatchRead() && machine.plan.isComplete() {
 		machine.reportLateSources(now)
 	}
 	machine.driver.AbandonCalls()
 	machine.isRefreshing = false
+	machine.repeatReadsAt = 0
 	machine.state = next
 	machine.isPlanned = false
 	machine.isAwaitingGrant = false

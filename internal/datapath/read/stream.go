@@ -65,8 +65,13 @@ func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, er
 	if stream.deadline.IsZero() {
 		return stream.getChunk(ctx, index)
 	}
+	priority := classifyRequest(index, stream.lastChunk, stream.id.GetChunkCount())
 	if !workclass.HasClass(ctx, workclass.Started) {
-		stream.priority = classifyRequest(index, stream.lastChunk, stream.id.GetChunkCount())
+		stream.priority = priority
+	} else if priority == wire.PriorityNew { // No node refuses this view, and no fetch enforces its deadline.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, stream.deadline, fetch.ErrStartTimeout)
+		defer cancel()
 	}
 	return stream.admitChunk(ctx, index)
 }

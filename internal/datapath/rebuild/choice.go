@@ -51,7 +51,7 @@ func (state *choice) proposeResolver(view peer.View, node clustermap.NodeIndex) 
 }
 
 // findEarlierCandidates returns the responsive candidates of this region that precede this node. A slow one is skipped only for
-// a video of one chunk, because it may still name another resolver to a gateway that asks it first.
+// a small video, because it may still name another resolver to a gateway that asks it first.
 func findEarlierCandidates(view peer.View, id videoid.ID) (asked, skipped clustermap.SlotSet) {
 	group := id.GetGroup()
 	for slot := range view.GetRegionCandidates(group, view.Region).All() {
@@ -59,7 +59,7 @@ func findEarlierCandidates(view peer.View, id videoid.ID) (asked, skipped cluste
 		case candidate == view.Self:
 			return asked, skipped
 		case !view.IsResponsive(candidate):
-		case id.GetChunkCount() == 1 && view.IsSlow(candidate):
+		case id.GetSizeBytes() <= videoid.SmallBytes && view.IsSlow(candidate):
 			skipped = skipped.With(slot)
 		default:
 			asked = asked.With(slot)

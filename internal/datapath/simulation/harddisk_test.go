@@ -26,7 +26,13 @@ type hardDiskStore struct {
 	accessTime  time.Duration
 	queue       *diskqueue.Scheduler
 	actuator    chan struct{}
-	cachedPages sync.Map // From blobstore.Key to a channel that the end of its disk read closes.
+	cachedPages sync.Map // From pageKey to a channel that the end of its disk read closes.
+}
+
+// pageKey separates the reads of diskqueue.ClassRepair, because a more urgent read overtakes one that is still queued.
+type pageKey struct {
+	blobstore.Key
+	isRepair bool
 }
 
 func (settings *settings) wrapStore(store blobstore.Store) blobstore.Store {
@@ -44,7 +50,8 @@ func (store *hardDiskStore) ReadRange(read blobstore.Range) ([]byte, *buffer.Buf
 	if read.Kind != blobstore.KindFragment || read.Length == 0 {
 		return store.Store.ReadRange(read)
 	}
-	loaded, isCached := store.cachedPages.LoadOrStore(read.Key, make(chan struct{}))
+	key := pageKey{read.Key, read.Class == diskqueue.ClassRepair}
+	loaded, isCached := store.cachedPages.LoadOrStore(key, make(chan struct{}))
 	if !isCached {
 		request := diskqueue.Request{Class: read.Class, Position: read.ID.GetHash()}
 		store.queue.BeginRequest(&request)
@@ -53,7 +60,7 @@ func (store *hardDiskStore) ReadRange(read blobstore.Range) ([]byte, *buffer.Buf
 		<-store.actuator
 		store.queue.EndRequest(&request)
 		close(loaded.(chan struct{}))
-		time.AfterFunc(pageCacheTime, func() { store.cachedPages.Delete(read.Key) })
+		time.AfterFunc(pageCacheTime, func() { store.cachedPages.Delete(key) })
 	}
 	<-loaded.(chan struct{})
 	return store.Store.ReadRange(read)
