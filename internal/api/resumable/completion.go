@@ -29,6 +29,9 @@ var (
 	errTerminated = errors.New("the upload was terminated")
 	// errBadSector ends the upload, because bytes that are sent again would be written to the same sector.
 	errBadSector = errors.New("the file of the upload has a bad sector")
+	// errDeletedID ends the upload. A restored disk cannot tell whether the ID was withdrawn, so that it must not be revealed,
+	// or whether a client has deleted its video, which a new ID would bring back.
+	errDeletedID = errors.New("the ID in the record of the upload is deleted")
 )
 
 // completeIfWhole starts a completion if the upload has all bytes and lacks one.
@@ -95,12 +98,14 @@ func (upload *upload) storeVideo(state record) error {
 	})
 }
 
-// importVideo completes an ID that an earlier process has issued. A deleted one was durable, because it is not withdrawn.
+// importVideo completes an ID that an earlier process has issued.
 func (upload *upload) importVideo(id videoid.ID, body io.Reader) error {
 	err := upload.service.options.Cluster.Import(upload.service.ctx, id, body)
 	switch {
-	case errors.Is(err, uploadpath.ErrAlreadyStored) || errors.Is(err, videoid.ErrDeleted):
+	case errors.Is(err, uploadpath.ErrAlreadyStored):
 		return nil
+	case errors.Is(err, videoid.ErrDeleted):
+		return errDeletedID
 	case errors.Is(err, videoid.ErrDigestMismatch): // The client has replaced lost bytes with other ones.
 		upload.mutex.Lock()
 		defer upload.mutex.Unlock()
@@ -158,7 +163,7 @@ func (upload *upload) finishCompletion(err error) {
 	shortBody, isShort := errors.AsType[shortBodyError](err)
 	if isShort {
 		upload.position, upload.isScanned = shortBody.position, true
-	} else if errors.Is(err, errBadSector) {
+	} else if errors.Is(err, errBadSector) || errors.Is(err, errDeletedID) {
 		upload.markLost(err)
 	}
 	if err == nil {

@@ -3,6 +3,7 @@ package resumable
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"syscall"
 	"testing"
@@ -115,12 +116,47 @@ func TestOldDiskKeepsTheRevealedID(t *testing.T) {
 			h.sleep(time.Hour)
 			h.failStep("")
 			h.sleep(time.Hour)
-			if actualID := h.inspect().VideoID; actualID != id || h.issuedCount != 1 || isDeleted && len(h.videos) > 0 {
-				h.Errorf("id=%q expectedID=%s issuedCount=%d videoCount=%d", actualID, id, h.issuedCount, len(h.videos))
+			if h.issuedCount != 1 || isDeleted && len(h.videos) > 0 {
+				h.Errorf("issuedCount=%d videoCount=%d", h.issuedCount, len(h.videos))
 			}
-			if !isDeleted {
+			if isDeleted {
+				h.expectStatus(h.inspect(), http.StatusNotFound)
+				h.expectNoFiles(dataSuffix)
+			} else if actualID := h.inspect().VideoID; actualID != id {
+				h.Errorf("id=%q expectedID=%s", actualID, id)
+			} else {
 				h.expectVideo(id)
 			}
 		})
 	}
+}
+
+// The image has the ID of a completion that fails afterwards, so the cluster has deleted it, and has no video.
+func TestOldDiskAcknowledgesNoWithdrawnID(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var image *vfs.MemFS
+		h.startWithInjector(func(step string) error {
+			if step != "before seal" {
+				return nil
+			}
+			if image == nil {
+				image = h.disk.Memory.CrashClone(vfs.CrashCloneCfg{})
+			}
+			return errInjected
+		})
+		h.resume()
+		if h.sleep(time.Minute); len(h.deletedIDs) == 0 {
+			h.Fatal("no ID was withdrawn")
+		}
+		h.disk = &resumabletest.Disk{Memory: image}
+		for range 2 {
+			h.start()
+			h.sleep(time.Minute)
+			h.expectStatus(h.inspect(), http.StatusNotFound)
+			h.expectNoFiles(dataSuffix)
+		}
+		if len(h.callbackIDs) > 0 {
+			h.Errorf("callbackIDs=%q, expected none", h.callbackIDs)
+		}
+	})
 }

@@ -38,7 +38,7 @@ type upload struct {
 	record    record
 	isRemoved bool
 	hasData   bool
-	// isLost says that the bytes are unreadable, or were on a disk that has been replaced.
+	// isLost says that the bytes are unreadable, were on a disk that has been replaced, or have a deleted ID.
 	isLost bool
 	// releaseSpace may be nil.
 	releaseSpace func()
