@@ -90,12 +90,31 @@ func (window *growthWindow) computeBytesPerSecond() int64 {
 }
 
 // computeDaysUntilFull returns the time until the capacity tier of the first region is full, or nil if none grows.
-func computeDaysUntilFull(regions []Region) (minDayCount *float64) {
+// A held node stores nothing, so its space does not count. The fragments of a draining node need space on the others.
+func computeDaysUntilFull(clusterMap *clustermap.Map, reports nodeReports) (minDayCount *float64) {
+	hasGroups := make([]bool, clusterMap.GetCellCount())
+	for index := range clusterMap.Groups {
+		hasGroups[clusterMap.Groups[index].Cell] = true
+	}
+	var regions [clustermap.RegionCount]struct{ availableBytes, bytesPerSecond int64 }
+	for index := range clusterMap.Nodes {
+		node, report := &clusterMap.Nodes[index], reports[clustermap.NodeIndex(index)]
+		region := &regions[node.Region]
+		switch {
+		case node.State == clustermap.StateRemoved || !hasGroups[node.Cell]:
+			continue
+		case node.State == clustermap.StateDraining || node.ResumesDraining:
+			region.availableBytes -= report.FragmentBytes
+		default:
+			region.availableBytes += report.CapacityAvailableBytes
+		}
+		region.bytesPerSecond += report.FragmentGrowthBytesPerSecond
+	}
 	for _, region := range regions {
-		if region.FragmentGrowthBytesPerSecond <= 0 {
+		if region.bytesPerSecond <= 0 {
 			continue
 		}
-		dayCount := float64(region.CapacityAvailableBytes) / float64(region.FragmentGrowthBytesPerSecond) / secondsPerDay
+		dayCount := float64(max(0, region.availableBytes)) / float64(region.bytesPerSecond) / secondsPerDay
 		if minDayCount == nil || dayCount < *minDayCount {
 			minDayCount = &dayCount
 		}

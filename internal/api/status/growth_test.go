@@ -1,6 +1,8 @@
 package status
 
 import (
+	"cmp"
+	"math"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -89,17 +91,45 @@ func TestGrowthRateIgnoresRepairsAndMoves(t *testing.T) {
 	}
 }
 
-func TestDaysUntilFullAreThoseOfTheFirstRegion(t *testing.T) {
-	buildRegion := func(bytesPerSecond ...int64) (region Region) {
-		for _, nodeRate := range bytesPerSecond {
-			region.add(Report{CapacityAvailableBytes: 300 * secondsPerDay, FragmentGrowthBytesPerSecond: nodeRate})
+// reportGrowth gives the first nodes of each region the rates, 300 days of space at 1 byte per second, and 60 such days of fragments.
+func reportGrowth(clusterMap *clustermap.Map, bytesPerSecond [clustermap.RegionCount][]int64) nodeReports {
+	reports := nodeReports{}
+	for index, node := range clusterMap.Nodes {
+		if rates := bytesPerSecond[node.Region]; len(rates) > 0 {
+			reports[clustermap.NodeIndex(index)] = nodeReport{Report: Report{
+				CapacityAvailableBytes: 300 * secondsPerDay, FragmentBytes: 60 * secondsPerDay, FragmentGrowthBytesPerSecond: rates[0],
+			}}
+			bytesPerSecond[node.Region] = rates[1:]
 		}
-		return region
 	}
-	if dayCount := computeDaysUntilFull([]Region{buildRegion(), buildRegion(0), buildRegion(5, -7)}); dayCount != nil {
+	return reports
+}
+
+func expectDaysUntilFull(t *testing.T, clusterMap *clustermap.Map, bytesPerSecond [clustermap.RegionCount][]int64, expectedDayCount float64) {
+	t.Helper()
+	dayCount := cmp.Or(computeDaysUntilFull(clusterMap, reportGrowth(clusterMap, bytesPerSecond)), new(math.Inf(1)))
+	if *dayCount != expectedDayCount {
+		t.Errorf("dayCount=%v expectedDayCount=%v", *dayCount, expectedDayCount)
+	}
+}
+
+func TestDaysUntilFullAreThoseOfTheFirstRegion(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 3)
+	if dayCount := computeDaysUntilFull(clusterMap, reportGrowth(clusterMap, [...][]int64{{}, {0}, {5, -7}})); dayCount != nil {
 		t.Errorf("dayCount=%v without growth", *dayCount)
 	}
-	if dayCount := computeDaysUntilFull([]Region{buildRegion(10), buildRegion(10, 20), buildRegion(-1)}); dayCount == nil || *dayCount != 20 {
-		t.Errorf("dayCount=%v expectedDayCount=20", dayCount)
+	expectDaysUntilFull(t, clusterMap, [...][]int64{{10}, {10, 20}, {-1}}, 20)
+}
+
+func TestDaysUntilFullCountOnlySpaceThatGetsFragments(t *testing.T) {
+	rates := [...][]int64{{10, 10, 10, 0}, {}, {}}
+	changeLastNode := func(change func(*clustermap.Node)) *clustermap.Map {
+		clusterMap := placementtest.CreateMap(t, 3, 4).Clone()
+		index, _ := placementtest.CreateMap(t, 3, 4).FindNode("east-3")
+		change(&clusterMap.Nodes[index])
+		return clusterMap
 	}
+	expectDaysUntilFull(t, changeLastNode(func(*clustermap.Node) {}), rates, 40)
+	expectDaysUntilFull(t, changeLastNode(func(held *clustermap.Node) { held.Cell = 1 }), rates, 30)
+	expectDaysUntilFull(t, changeLastNode(func(node *clustermap.Node) { node.State = clustermap.StateDraining }), rates, 28)
 }

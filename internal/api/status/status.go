@@ -148,7 +148,7 @@ func summarizeSurvey(surveyed survey) Cluster {
 	cluster.machinePartition = partitionMachines(view.Map)
 	cluster.Cells = summarizeCells(view.Map, members, reports)
 	cluster.StorageRatio = computeStorageRatio(cluster.Totals)
-	cluster.DaysUntilFull = computeDaysUntilFull(cluster.Regions)
+	cluster.DaysUntilFull = computeDaysUntilFull(view.Map, reports)
 	cluster.RecommendedStripeWidth = placement.RecommendWidth(view.Map)
 	cluster.IsFaultBudgetWhole = cluster.hasWholeFaultBudget()
 	return cluster
