@@ -177,6 +177,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [An independent check of resumable uploads, the list token and the design of blocking](independent-check-of-resumable-uploads.md)
 - [An independent check of ordered logs](independent-check-of-ordered-logs.md)
 - [An independent check of batch reads, classes of work and the latency model](independent-check-of-batch-reads.md)
+- [An independent check of late changes and changed tests](independent-check-of-late-changes.md)
 
 ## Runs
 

@@ -103,4 +103,4 @@ The author of [those](disk-identity.md) [changes](joining.md) wrote this section
 
 `TestNodeThatWasReplacedUnderItsAddressStopsServing` failed once, because the former process exited with `start it with --replace` where the test expected a `503` with those words.
 The product has both outcomes by design, and neither serves a byte: the process refuses if it first gets a map with the replacement's disks, and exits if it first finds itself at the address.
-The test now accepts the exit too, if the log has that reason. It took that branch in 2 of 59 runs. Nobody but its author has checked this change.
+The test now accepts the exit too, if the log has that reason. It took that branch in 2 of 59 runs. [An independent check](independent-check-of-late-changes.md#changed-tests) has made it stricter.

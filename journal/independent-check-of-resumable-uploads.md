@@ -23,7 +23,7 @@ These come from reading the code. The manual now states the first three.
 - A disk that is unmounted or failed at the start hides its keys, so their URLs can create a second upload.
 - A node that restarts during a completion, and cannot finish it within the upload's lifetime, erases the upload. Its video may be durable, and gets no callback.
 - A `DELETE` during a completion answers before the bytes are erased.
-- A disk that is restored from a copy can name an ID that was withdrawn later. Its import finds the tombstone, and the node reports that deleted ID as the result. The ID's abort marker could tell the two cases apart.
+- A disk that is restored from a copy can name an ID that was withdrawn later. Its import finds the tombstone, and the node reports that deleted ID as the result. [This is fixed](independent-check-of-late-changes.md#fixed).
 - A delivered callback whose disk has failed is repeated every 5 minutes until the node restarts.
 - A few fast `PATCH` requests to a node with a stalled disk can hold a gateway's whole budget of 64 MiB for up to 30 s.
 

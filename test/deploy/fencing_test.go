@@ -41,13 +41,24 @@ func movePausedNode(t *testing.T, cluster *testcluster.Cluster) (former, moved *
 func waitUntilFenced(t *testing.T, cluster *testcluster.Cluster, former *testcluster.Process, video testcluster.Video, expectedText string) {
 	t.Helper()
 	testcluster.WaitUntil(t, "the former process refuses a read", func() error {
-		response, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: former.URL + "/v1/videos/" + video.ID}, http.StatusServiceUnavailable)
-		if err == nil && !strings.Contains(string(response.Content), expectedText) {
-			return fmt.Errorf("content=%q expectedText=%q", response.Content, expectedText)
-		}
+		_, err := checkReadIsRefused(cluster, former, video, expectedText)
 		return err
 	})
-	for _, request := range []testcluster.Request{
+	for _, request := range listFencedRequests(cluster, former, video) {
+		cluster.Send(request, http.StatusServiceUnavailable)
+	}
+}
+
+func checkReadIsRefused(cluster *testcluster.Cluster, former *testcluster.Process, video testcluster.Video, expectedText string) (testcluster.Response, error) {
+	response, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: former.URL + "/v1/videos/" + video.ID}, http.StatusServiceUnavailable)
+	if err == nil && !strings.Contains(string(response.Content), expectedText) {
+		err = fmt.Errorf("content=%q expectedText=%q", response.Content, expectedText)
+	}
+	return response, err
+}
+
+func listFencedRequests(cluster *testcluster.Cluster, former *testcluster.Process, video testcluster.Video) []testcluster.Request {
+	requests := []testcluster.Request{
 		{Method: http.MethodGet, URL: former.URL + "/healthz"},
 		{Method: http.MethodPost, URL: former.URL + "/v1/videos", Body: video.Content},
 		{Method: http.MethodDelete, URL: former.URL + "/v1/videos/" + video.ID},
@@ -56,10 +67,11 @@ func waitUntilFenced(t *testing.T, cluster *testcluster.Cluster, former *testclu
 		{Method: http.MethodPut, URL: former.AdminURL + "/v1/videos/" + video.ID, Body: video.Content},
 		{Method: http.MethodPost, URL: former.AdminURL + "/v1/promotions", Body: []byte("{}")},
 		{Method: http.MethodPost, URL: former.AdminURL + "/v1/cluster/changes", Body: []byte("{}")},
-	} {
-		request.Token = cluster.GetToken("admin")
-		cluster.Send(request, http.StatusServiceUnavailable)
 	}
+	for index := range requests {
+		requests[index].Token = cluster.GetToken("admin")
+	}
+	return requests
 }
 
 func deployWithCachedVideo(t *testing.T, options testcluster.Options) (*testcluster.Cluster, testcluster.Video) {
@@ -161,19 +173,26 @@ func TestNodeThatWasReplacedUnderItsAddressStopsServing(t *testing.T) {
 	replacement.Kill()
 	target.Store(&former.RPCAddress)
 	t.Log("the former process has the address again, and its disks lack writes")
-	// It refuses requests if it first gets a map with the replacement's disks, and exits if it first finds itself at the address.
-	hasExited := false
-	testcluster.WaitUntil(t, "the former process refuses a read, or has exited", func() error {
-		response, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: former.URL + "/v1/videos/" + video.ID}, http.StatusServiceUnavailable)
-		hasExited = errors.Is(err, syscall.ECONNREFUSED) && strings.Contains(former.ReadLog(), "after another one has run there: start it with --replace")
-		if hasExited || err == nil && strings.Contains(string(response.Content), "start it with --replace") {
+	// It refuses requests if it gets a map with the replacement's disks, and exits if it finds itself at the address. Either can
+	// come first, and the exit can follow the refusals. It was fenced before, so it may answer no request meanwhile.
+	testcluster.WaitUntil(t, "the former process refuses every request, or has exited", func() error {
+		response, err := checkReadIsRefused(cluster, former, video, "start it with --replace")
+		if errors.Is(err, syscall.ECONNREFUSED) && strings.Contains(former.ReadLog(), "after another one has run there: start it with --replace") {
+			t.Log("the former process has exited")
 			return nil
 		}
-		return errors.Join(err, errors.New("it has not asked for --replace"))
+		responses := []testcluster.Response{response}
+		for _, request := range listFencedRequests(cluster, former, video) {
+			response, sendErr := cluster.TrySend(request, http.StatusServiceUnavailable)
+			responses, err = append(responses, response), errors.Join(err, sendErr)
+		}
+		for _, response := range responses {
+			if response.Response != nil && response.StatusCode != http.StatusServiceUnavailable {
+				t.Fatalf("the former process has answered a request: %v", err)
+			}
+		}
+		return err
 	})
-	if t.Logf("hasExited=%t", hasExited); !hasExited {
-		waitUntilFenced(t, cluster, former, video, "start it with --replace")
-	}
 }
 
 // The former process is paused before the move, and may be the leader. Its replacement has a copy of its directory.

@@ -23,12 +23,15 @@ type simulation struct {
 	packagePath string
 	// alternatingFlags are boolean flags that every second seed sets.
 	alternatingFlags []string
+	// hasSeedCount says that the package has the flag -seeds.
+	hasSeedCount bool
 }
 
 func listSimulations() []simulation {
 	return []simulation{
-		{packagePath: "./internal/datapath/simulation", alternatingFlags: []string{"-skip-ready-wait"}},
-		{packagePath: "./internal/s3/index"},
+		{packagePath: "./internal/datapath/simulation", alternatingFlags: []string{"-skip-ready-wait"}, hasSeedCount: true},
+		{packagePath: "./internal/datapath/summary"},
+		{packagePath: "./internal/s3/index", hasSeedCount: true},
 	}
 }
 
@@ -118,9 +121,9 @@ func (simulated simulation) describeSuite(executable, pattern string) suite {
 		packagePath: simulated.packagePath,
 		executable:  executable,
 		listArguments: func(seed uint64) []string {
-			arguments := []string{
-				"-test.run", pattern, "-test.skip", "^TestRunsReplayExactly$",
-				"-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(seedsPerRound),
+			arguments := []string{"-test.run", pattern, "-test.skip", "^TestRunsReplayExactly$", "-seed", fmt.Sprint(seed)}
+			if simulated.hasSeedCount {
+				arguments = append(arguments, "-seeds", fmt.Sprint(seedsPerRound))
 			}
 			if seed%2 == 0 {
 				arguments = append(arguments, simulated.alternatingFlags...)

@@ -20,5 +20,11 @@ func TestMain(m *testing.M) {
 
 // seedBubble gives each test its own phase of the rounds. The caller must be in a synctest bubble.
 func seedBubble(t *testing.T) {
-	replay.SetSeed(*seedFlag<<32|uint64(crc32.ChecksumIEEE([]byte(t.Name()))), "replay: "+replaySuite.FormatCommand(t.Name(), *seedFlag))
+	replayMessage := "replay: " + replaySuite.FormatCommand(t.Name(), *seedFlag)
+	replay.SetSeed(*seedFlag<<32|uint64(crc32.ChecksumIEEE([]byte(t.Name()))), replayMessage)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(replayMessage)
+		}
+	})
 }
