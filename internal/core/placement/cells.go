@@ -48,8 +48,11 @@ func countCells(m *clustermap.Map) int {
 // needsNewCells reports whether the added nodes can form cells of their own at once, and should:
 // because they overflow the existing cells, or because they are to fill with new groups. Spread over
 // many cells, they would be too few in each to hold its new groups, and old slots would move.
-func needsNewCells(m *clustermap.Map, added regionNodes, cellCount int, shouldGrow bool) bool {
-	return canFormCell(m, added) && (shouldGrow || countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.UploadWidth))
+func needsNewCells(current, next *clustermap.Map, added regionNodes, shouldGrow bool) bool {
+	heldNodeCount, _ := DescribeHeldCell(current)
+	cellCount := current.CountUsedCells() - min(heldNodeCount, 1)
+	maxNodeCount := clustermap.RegionCount * cellCount * getSplitCellSize(next.UploadWidth)
+	return canFormCell(next, added) && (shouldGrow || countStayingNodes(next)-heldNodeCount > maxNodeCount)
 }
 
 func canFormCell(m *clustermap.Map, members regionNodes) bool {

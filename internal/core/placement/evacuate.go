@@ -69,7 +69,7 @@ func (p *pool) hasDownCandidateReceiver(slot clustermap.Slot, position int, prev
 // chooseReceiver returns the member that should take a slot from a node that is
 // not active or out of space, or nil if the move must wait.
 func (p *pool) chooseReceiver(group uint32, position int) *member {
-	if p.m.Nodes[p.getSlots(group)[position].Node].State.IsServing() && !p.canStartVoluntaryMove(group, position) {
+	if p.isAwaitingMerge[group] || p.m.Nodes[p.getSlots(group)[position].Node].State.IsServing() && !p.canStartVoluntaryMove(group, position) {
 		return nil
 	}
 	return p.findBestReceiver(group, position)

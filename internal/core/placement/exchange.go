@@ -11,10 +11,8 @@ import (
 // AdvanceExchange returns the map of the next epoch, in which the first of current.Exchanges has its next phase or has ended.
 // Otherwise it returns nil and what the exchange waits for, which is empty if there is no exchange. PlanChange starts the moves.
 //
-// It reads IsSilent and MassFailureRegions of observations. persistedEpochs has the epoch of the map on each node's disks.
-func AdvanceExchange(
-	current *clustermap.Map, observations Change, persistedEpochs map[clustermap.NodeIndex]clustermap.Epoch,
-) (next *clustermap.Map, waitReason string) {
+// It reads IsSilent, MassFailureRegions and PersistedEpochs of observations.
+func AdvanceExchange(current *clustermap.Map, observations Change) (next *clustermap.Map, waitReason string) {
 	if len(current.Exchanges) == 0 {
 		return nil, ""
 	}
@@ -23,7 +21,7 @@ func AdvanceExchange(
 	case clustermap.ExchangeQueued:
 		next, err = mergeExchange(current, observations)
 	case clustermap.ExchangeMerged:
-		next, err = startExchangeMoves(current, observations, persistedEpochs)
+		next, err = startExchangeMoves(current, observations)
 	case clustermap.ExchangeMoving:
 		next, err = splitExchange(current)
 	}
@@ -48,10 +46,8 @@ func mergeExchange(current *clustermap.Map, observations Change) (*clustermap.Ma
 	return next, nil
 }
 
-func startExchangeMoves(
-	current *clustermap.Map, observations Change, persistedEpochs map[clustermap.NodeIndex]clustermap.Epoch,
-) (*clustermap.Map, error) {
-	if err := checkMergeIsPersisted(current, persistedEpochs); err != nil {
+func startExchangeMoves(current *clustermap.Map, observations Change) (*clustermap.Map, error) {
+	if err := checkMergeIsPersisted(current, observations.PersistedEpochs); err != nil {
 		return nil, err
 	}
 	if err := checkExchangeCanStart(current, current.Exchanges[0], observations); err != nil {
@@ -70,10 +66,7 @@ func startExchangeMoves(
 func checkMergeIsPersisted(m *clustermap.Map, persistedEpochs map[clustermap.NodeIndex]clustermap.Epoch) error {
 	exchange := m.GetActiveExchange()
 	for _, group := range exchange.Groups {
-		informed := selectSlots(m, group, func(node clustermap.NodeIndex) bool {
-			return m.Nodes[node].State.IsServing() && persistedEpochs[node] >= exchange.MergedAt
-		})
-		if !m.AreReplicasDurable(group, informed) {
+		if informed := selectInformedSlots(m, group, exchange.MergedAt, persistedEpochs); !m.AreReplicasDurable(group, informed) {
 			return fmt.Errorf("too few nodes of cell %d have stored the map of epoch=%d: group=%d informedHolderCount=%d",
 				exchange.Donor, exchange.MergedAt, group, informed.Count())
 		}

@@ -19,14 +19,20 @@ func holdNodes(current, next *clustermap.Map, added regionNodes, change Change) 
 		createCells(next, added, current.GetCellCount())
 		return true, nil
 	}
-	cell, members := findHeldCell(current)
+	cell, _ := findHeldCell(current)
+	for index := len(current.Nodes); index < len(next.Nodes); index++ {
+		next.Nodes[index].Cell = cell
+	}
+	return completesHeldCell(current, next, added, cell), nil
+}
+
+// completesHeldCell reports whether cell is that of the held nodes of current, and can get its groups with the added ones.
+func completesHeldCell(current, next *clustermap.Map, added regionNodes, cell int) bool {
+	heldCell, members := findHeldCell(current)
 	for region, nodes := range added {
-		for _, index := range nodes {
-			next.Nodes[index].Cell = cell
-		}
 		members[region] = append(members[region], nodes...)
 	}
-	return canFormCell(next, members), nil
+	return cell == heldCell && canFormCell(next, members)
 }
 
 // findHeldCell returns the first cell of held nodes with those nodes, or else the index of a new cell.

@@ -60,3 +60,15 @@ func TestHoldIsRefusedWithOtherChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldNodeDoesNotPreventANewCell(t *testing.T) {
+	f := fleet{9, 16, 1, false}
+	held := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(16, 1), Hold: true}).Map
+	if plan := applyChange(t, held, Change{Add: f.buildAllRegions(17, 12)}); plan.AddedCellCount != 1 || len(plan.Moves) > 0 {
+		t.Errorf("addedCellCount=%d moveCount=%d, expected 1 and 0", plan.AddedCellCount, len(plan.Moves))
+	}
+	plan := applyChange(t, held, Change{Add: f.buildAllRegions(17, 11), Cell: new(1)})
+	if plan.AddedGroupCount != 12*groupsPerNode || len(plan.Moves) > 0 {
+		t.Errorf("an addition that completes the held cell has addedGroupCount=%d moveCount=%d", plan.AddedGroupCount, len(plan.Moves))
+	}
+}

@@ -46,7 +46,8 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 		if err := joinCell(current, next, *change.Cell); err != nil {
 			return noRegion, err
 		}
-	case !hasDepartures && needsNewCells(next, added, current.CountUsedCells(), change.Grow):
+		hasFullCell = completesHeldCell(current, next, added, *change.Cell)
+	case !hasDepartures && needsNewCells(current, next, added, change.Grow):
 		hasFullCell = true
 		createCells(next, added, current.GetCellCount())
 	default:

@@ -95,6 +95,38 @@ func recreateAbandonedGroups(current, next *clustermap.Map) {
 	}
 }
 
+// findGroupsAwaitingMerge is the guard MoveAwaitsMergedMap of spec/cells for a departing cell. It raises the version of the groups
+// that next merges, and returns those that may not move yet, because too few of their holders have persisted that version.
+//
+// The map does not record the merge. But such a group has no staying holder until its first move, so the guard applies to all those.
+func findGroupsAwaitingMerge(current, next *clustermap.Map, persistedEpochs map[clustermap.NodeIndex]clustermap.Epoch) map[uint32]bool {
+	if persistedEpochs == nil {
+		return nil
+	}
+	isWaiting := map[uint32]bool{}
+	hasStayingHolder := func(slot clustermap.Slot) bool {
+		return isStaying(next.Nodes[slot.Node]) || slot.Previous != clustermap.NoNode && isStaying(next.Nodes[slot.Previous])
+	}
+	for index, before := range current.Groups {
+		group, after := uint32(index), &next.Groups[index]
+		if slices.ContainsFunc(after.Slots, hasStayingHolder) {
+			continue
+		}
+		// After a removal with accepted loss, the remaining holders may be too few to satisfy the guard.
+		remaining := selectSlots(next, group, func(node clustermap.NodeIndex) bool { return next.Nodes[node].State != clustermap.StateRemoved })
+		if !next.AreReplicasDurable(group, remaining) {
+			continue
+		}
+		if after.Cell != before.Cell {
+			after.RaiseVersion(next.Epoch, 0)
+		}
+		if !next.AreReplicasDurable(group, selectInformedSlots(next, group, after.Version, persistedEpochs)) {
+			isWaiting[group] = true
+		}
+	}
+	return isWaiting
+}
+
 // findReceivingCells returns the set of the cells into which next merges others.
 func findReceivingCells(current, next *clustermap.Map) map[int]bool {
 	isReceiver := map[int]bool{}
@@ -126,6 +158,13 @@ func checkMergedCellsRun(current, next *clustermap.Map, isSilent map[clustermap.
 func selectSilentSlots(current, next *clustermap.Map, group uint32, isSilent map[clustermap.NodeIndex]bool) clustermap.SlotSet {
 	return selectSlots(current, group, func(node clustermap.NodeIndex) bool {
 		return isSilent[node] && next.Nodes[node].State != clustermap.StateRemoved
+	})
+}
+
+// selectInformedSlots returns the slots of group whose holder is serving, and has persisted the map of epoch or a later one.
+func selectInformedSlots(m *clustermap.Map, group uint32, epoch clustermap.Epoch, persistedEpochs map[clustermap.NodeIndex]clustermap.Epoch) clustermap.SlotSet {
+	return selectSlots(m, group, func(node clustermap.NodeIndex) bool {
+		return m.Nodes[node].State.IsServing() && persistedEpochs[node] >= epoch
 	})
 }
 

@@ -100,3 +100,30 @@ func TestCellsMergeOnlyIfBothRun(t *testing.T) {
 		}
 	}
 }
+
+func TestDepartingCellMovesOnlyOnceItsNodesHaveTheMerge(t *testing.T) {
+	before := fleet{3, 26, 1, false}.createMap(t)
+	epochs := describePersistedEpochs(before)
+	plan, err := PlanChange(before, Change{Drain: listCellNames(before, 1), PersistedEpochs: epochs})
+	if err != nil || len(plan.Moves) > 0 || !plan.AwaitsPersistedMap || plan.DeferredMoveCount == 0 {
+		t.Fatalf("err=%v moveCount=%d awaitsPersistedMap=%t", err, len(plan.Moves), plan.AwaitsPersistedMap)
+	}
+	merged := plan.Map
+	for index, group := range before.Groups {
+		if isRaised := merged.Groups[index].Version == merged.Epoch; isRaised != (group.Cell == 1) {
+			t.Fatalf("group=%d of cell=%d has isRaised=%t", index, group.Cell, isRaised)
+		}
+	}
+	for lastRegion, expectsMoves := range []bool{false, true} {
+		for index, node := range before.Nodes {
+			if node.Cell == 0 || node.Region <= lastRegion {
+				epochs[clustermap.NodeIndex(index)] = merged.Epoch
+			}
+		}
+		// Not even a repair starts early.
+		plan := applyChange(t, merged, Change{PersistedEpochs: epochs, MarkDown: listCellNames(before, 1)[30:31]})
+		if len(plan.Moves) > 0 != expectsMoves || plan.AwaitsPersistedMap == expectsMoves {
+			t.Errorf("lastRegion=%d: moveCount=%d awaitsPersistedMap=%t", lastRegion, len(plan.Moves), plan.AwaitsPersistedMap)
+		}
+	}
+}

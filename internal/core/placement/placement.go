@@ -76,6 +76,9 @@ type Change struct {
 	StoredBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
+	// PersistedEpochs has the epoch of the map on each node's disks. The groups of a merged cell move only once enough of their
+	// holders have the merge. If it is nil, PlanChange assumes that they do, as for a preview.
+	PersistedEpochs map[clustermap.NodeIndex]clustermap.Epoch
 	// DiskIDs has the joining nodes that have started, each with the disk ID of its heartbeat. They join.
 	DiskIDs map[clustermap.NodeIndex]uint64
 	// AcceptsDataLoss permits the removal of silent nodes beyond the fault budget, and of a whole cell in which no node runs.
@@ -105,6 +108,8 @@ type Plan struct {
 	DeferredMoveCount int
 	// HasFullNodes means that other values of Change.FreeBytes may start more moves: a node is full, or a receiver may become so.
 	HasFullNodes bool
+	// AwaitsPersistedMap means that other values of Change.PersistedEpochs may start more moves.
+	AwaitsPersistedMap bool
 }
 
 // IsEmpty reports whether Map differs from the current map only in its epoch.
@@ -194,13 +199,14 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		return Plan{}, err
 	}
 	recreateAbandonedGroups(current, next)
-	plan := Plan{Map: next}
+	isAwaitingMerge := findGroupsAwaitingMerge(current, next, change.PersistedEpochs)
+	plan := Plan{Map: next, AwaitsPersistedMap: len(isAwaitingMerge) > 0}
 	for _, pool := range buildPools(next) {
 		if pool.region == rebuiltRegion {
 			pool.fillGroups(pool.groups)
 			continue
 		}
-		pool.isSilent = change.IsSilent
+		pool.isSilent, pool.isAwaitingMerge = change.IsSilent, isAwaitingMerge
 		pool.markFullMembers(change)
 		plan.HasFullNodes = plan.HasFullNodes || pool.hasMoveInProgress() ||
 			slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })

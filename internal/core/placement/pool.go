@@ -68,6 +68,8 @@ type pool struct {
 	isNodeFull func(clustermap.NodeIndex) bool
 	// isSilent is Change.IsSilent.
 	isSilent map[clustermap.NodeIndex]bool
+	// isAwaitingMerge has the groups in which no move may start.
+	isAwaitingMerge map[uint32]bool
 }
 
 func buildPools(m *clustermap.Map) (pools []*pool) {

@@ -72,7 +72,7 @@ func (cluster *storedCluster) startRebalance(donorCount int) {
 // advanceExchange lets every node persist the map first.
 func (cluster *storedCluster) advanceExchange() (hasAdvanced bool) {
 	cluster.t.Helper()
-	next, _ := AdvanceExchange(cluster.m, Change{}, describePersistedEpochs(cluster.m))
+	next, _ := AdvanceExchange(cluster.m, Change{PersistedEpochs: describePersistedEpochs(cluster.m)})
 	if next != nil {
 		cluster.commitMap(next)
 	}
@@ -101,7 +101,7 @@ func (cluster *storedCluster) commitPlan(plan Plan) {
 func (cluster *storedCluster) applyChange(change Change) (hasChanged bool) {
 	cluster.t.Helper()
 	space := cluster.observeSpace()
-	change.FreeBytes, change.StoredBytes = space.FreeBytes, space.StoredBytes
+	change.FreeBytes, change.StoredBytes, change.PersistedEpochs = space.FreeBytes, space.StoredBytes, describePersistedEpochs(cluster.m)
 	plan, err := PlanChange(cluster.m, change)
 	if err != nil {
 		cluster.t.Fatalf("%v", err)
@@ -136,7 +136,7 @@ func (cluster *storedCluster) completeRebalance() {
 			cluster.t.Fatalf("the map still changes after roundCount=%d", roundCount)
 		}
 	}
-	if _, waitReason := AdvanceExchange(cluster.m, Change{}, describePersistedEpochs(cluster.m)); len(cluster.m.Exchanges) > 0 {
+	if _, waitReason := AdvanceExchange(cluster.m, Change{PersistedEpochs: describePersistedEpochs(cluster.m)}); len(cluster.m.Exchanges) > 0 {
 		cluster.t.Fatalf("the rebalance has stopped: phase=%s waitReason=%q", cluster.m.Exchanges[0].Phase, waitReason)
 	}
 }

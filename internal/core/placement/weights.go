@@ -12,11 +12,18 @@ import (
 const minShiftedShare = 0.05
 
 // FollowFreeSpace returns the next map, in which each group's upload weight is proportional to the free bytes
-// per slot of its fullest holder. So all nodes become full at about the same time. It returns current and false
-// if that would change little. A node that is absent from freeBytes limits no group.
+// per slot of its fullest holder. So all nodes become full at about the same time. The upload limit lowers the weights
+// of the emptiest cells. It returns current and false if that would change little. A node that is absent from freeBytes
+// limits no group.
 func FollowFreeSpace(current *clustermap.Map, freeBytes map[clustermap.NodeIndex]int64) (*clustermap.Map, bool) {
-	weights := computeUploadWeights(measureGroupSpace(current, freeBytes))
-	if !isWorthChanging(current, weights) {
+	groupBytes := measureGroupSpace(current, freeBytes)
+	if groupBytes == nil {
+		return current, false
+	}
+	cells := listUploadCells(current)
+	applyUploadLimit(cells, groupBytes, len(current.Exchanges) > 0 && !current.Exchanges[0].IsCancelled)
+	weights := computeUploadWeights(groupBytes)
+	if !isWorthChanging(current, weights) && !relievesBusyCell(current, cells, weights) {
 		return current, false
 	}
 	next := current.Clone()
