@@ -242,6 +242,7 @@ func (node *Node) HandleMapChange(previous *clustermap.Map) {
 		return int(group) >= len(previous.Groups) || view.Groups[group].Version != previous.Groups[group].Version ||
 			!slices.Equal(view.Groups[group].Slots, previous.Groups[group].Slots)
 	}) || len(view.GetNodeGroups(view.Self)) != len(previous.GetNodeGroups(view.Self)) {
+		node.feed.StoreLoggedRecords() // Guard: NewCandidateMergesLog.
 		node.repairer.RequestSync()
 	}
 }

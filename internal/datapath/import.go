@@ -17,7 +17,7 @@ func (node *Node) Import(ctx context.Context, id videoid.ID, body io.Reader) err
 		return err
 	}
 	verificationErr := node.VerifyVideo(ctx, id)
-	if verificationErr == nil {
+	if verificationErr == nil || errors.Is(verificationErr, videoid.ErrRetained) {
 		return upload.ErrAlreadyStored
 	}
 	// The holders discard the corrupt records that the verification has read, and body is still unread.

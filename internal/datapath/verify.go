@@ -26,13 +26,21 @@ var errUnverified = errors.New("no reachable holder has read an intact replica b
 //
 // A read of the video would not do. It takes each range from any holder, and from the page cache. A holder discards
 // its whole record for one corrupt range, so that read can succeed and leave no record of the earlier ranges.
+//
+// It sends no bytes, so it ignores a block. An intact video that is deleted with a retention gets videoid.ErrRetained.
 func (node *Node) VerifyVideo(ctx context.Context, id videoid.ID) error {
 	// The records come first, so that a failure has made the holders discard every corrupt one, as Import requires.
 	isIntact := node.hasIntactRecords(ctx, id)
-	if err := cmp.Or(ctx.Err(), node.CheckVideo(ctx, id)); err != nil || isIntact {
+	isRetained, err := node.CheckVideoIgnoringRecord(ctx, id)
+	switch err := cmp.Or(ctx.Err(), err); {
+	case err != nil:
 		return err
+	case !isIntact:
+		return errUnverified
+	case isRetained:
+		return videoid.ErrRetained
 	}
-	return errUnverified
+	return nil
 }
 
 // ConfirmNotDeleted returns nil only if no delete of the video was acknowledged before the call.

@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 const confirmationSuffix = "/confirmation"
@@ -18,5 +21,14 @@ func (server *Server) handleConfirmation(request *http.Request) (response, error
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
 	defer cancel()
-	return response{status: http.StatusNoContent}, server.options.ConfirmNotDeleted(ctx, id)
+	return response{status: http.StatusNoContent}, convertRetainedError(server.options.ConfirmNotDeleted(ctx, id))
+}
+
+// convertRetainedError gives a retained video 409. The export of release 0.6.0 records a tombstone for a 410, and its
+// import would then purge the restored video.
+func convertRetainedError(err error) error {
+	if errors.Is(err, videoid.ErrRetained) {
+		return newRequestError(http.StatusConflict, "%v", err)
+	}
+	return err
 }

@@ -23,7 +23,7 @@ func (server *Server) handleVerification(request *http.Request) (response, error
 		return response{}, err
 	}
 	if err := server.options.Backend.VerifyVideo(workclass.WithClass(request.Context(), workclass.Batch), id); err != nil {
-		return response{}, err
+		return response{}, convertRetainedError(err)
 	}
 	header := http.Header{httputil.VerificationField: {httputil.DeviceVerification}}
 	return response{status: http.StatusNoContent, header: header}, nil

@@ -216,7 +216,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		previous := state.cursors[reply.Node]
 		// A source that handled the pull late has applied its age to a later time, and may have skipped deletions that
 		// it still has. That is no gap: the next pull asks for them.
-		isContiguous := pulled.Cursor-uint64(len(pulled.Pending.IDs)) == previous.position
+		isContiguous := pulled.Cursor-uint64(countEntries(&pulled.Pending)) == previous.position
 		if duration := time.Since(sentAt); duration > maxPullDuration+previous.extraMargin && !isContiguous && !pulled.Pending.HasGap {
 			previous.extraMargin = 2 * duration
 			state.cursors[reply.Node] = previous
@@ -297,7 +297,7 @@ func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request 
 		UnconfirmedMillis:    time.Since(feed.coverage.until).Milliseconds(),
 	}
 	if request.IsForHistory {
-		response.Pending.IDs = feed.listHistoryLocked()
+		response.Pending = feed.listHistoryLocked()
 		return response, nil
 	}
 	cursor := feed.log.findCursor(time.Duration(request.AgeMillis) * time.Millisecond)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -42,7 +43,9 @@ type Options struct {
 	OnGap func()
 	// Store persists the tombstones of those videos that this node is a holder of.
 	Store func(ids []videoid.ID)
-	Clock clock.Clock
+	// MergeRecords takes the announced records of the groups in which this node holds a candidate slot. It does not block.
+	MergeRecords func(records []visibility.Record)
+	Clock        clock.Clock
 }
 
 // Feed floods deletions over an overlay of bounded degree. Each neighbor has a cursor into this
@@ -72,12 +75,12 @@ type neighbor struct {
 
 // NewFeed returns a Feed, and registers its handlers.
 func NewFeed(options Options) *Feed {
-	log := newDeletionLog()
+	log := newDeletionLog(options.Freshness)
 	feed := &Feed{
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
-		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
+		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog(options.Freshness)},
 		neighbors: map[clustermap.NodeIndex]*neighbor{}, recoveryLimiter: rate.NewLimiter(rate.Every(recoveryInterval), recoveryBurstCount),
-		foundTombstones: newDeletionLog(), monitorTrigger: wait.NewTrigger(),
+		foundTombstones: newDeletionLog(options.Freshness), monitorTrigger: wait.NewTrigger(),
 	}
 	feed.resetHistoryLocked()
 	// A node that cannot get its caller's map still serves its cache.
@@ -143,8 +146,9 @@ func (feed *Feed) handleAnnounce(_ context.Context, _ peer.Origin, announcement 
 	return &wire.Empty{}, nil
 }
 
-// applyDeletions publishes deletions, and stores the new ones without waiting for a disk.
+// applyDeletions publishes deletions and records, and stores the new ones without waiting for a disk.
 func (feed *Feed) applyDeletions(announcement *wire.Announcement) {
+	feed.logRecords(announcement.Hidden, announcement.HiddenHopCounts)
 	if newIDs := feed.logDeletions(announcement.IDs, announcement.HopCounts); len(newIDs) > 0 {
 		go feed.Store(newIDs)
 	}
@@ -239,11 +243,15 @@ func (feed *Feed) followMap() peer.View {
 
 // announceNow sends one deletion to the responsive neighbors without batchDelay, and returns their replies.
 func (feed *Feed) announceNow(ctx context.Context, id videoid.ID) iter.Seq[peer.Reply[wire.Empty]] {
+	return feed.broadcastAnnouncement(ctx, &wire.Announcement{IDs: []videoid.ID{id}})
+}
+
+func (feed *Feed) broadcastAnnouncement(ctx context.Context, announcement *wire.Announcement) iter.Seq[peer.Reply[wire.Empty]] {
 	feed.mutex.Lock()
 	view := feed.followMap()
 	neighbors := slices.Collect(maps.Keys(feed.neighbors))
 	feed.mutex.Unlock()
 	neighbors = slices.DeleteFunc(neighbors, func(node clustermap.NodeIndex) bool { return !view.IsResponsive(node) })
-	requests := peer.BuildRequests(neighbors, &wire.Announcement{IDs: []videoid.ID{id}})
+	requests := peer.BuildRequests(neighbors, announcement)
 	return peer.Broadcast(ctx, view, wire.Announce, requests, peer.Options{Timeout: announceTimeout})
 }

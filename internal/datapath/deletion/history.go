@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -31,12 +30,15 @@ func (feed *Feed) resetHistoryLocked() {
 }
 
 func (feed *Feed) countHistoryLocked() int {
-	return min(logCapacity, len(feed.history.copied.ids)+len(feed.log.ids))
+	return min(logCapacity, len(feed.history.copied.entries)+len(feed.log.entries))
 }
 
-func (feed *Feed) listHistoryLocked() []videoid.ID {
-	copied := feed.history.copied.ids
-	return slices.Concat(copied[len(copied)+len(feed.log.ids)-feed.countHistoryLocked():], feed.log.ids)
+func (feed *Feed) listHistoryLocked() wire.Announcement {
+	var announcement wire.Announcement
+	copied := feed.history.copied.entries
+	appendEntries(&announcement, copied[len(copied)+len(feed.log.entries)-feed.countHistoryLocked():])
+	appendEntries(&announcement, feed.log.entries)
+	return wire.Announcement{IDs: announcement.IDs, Hidden: announcement.Hidden} // A history is not forwarded, so it needs no hop counts.
 }
 
 // offerHistory records that source has a history of count deletions.
@@ -87,21 +89,22 @@ func (feed *Feed) runHistoryCopies(ctx context.Context) {
 			response, err := peer.Call(ctx, feed.Network.GetView(), source, wire.PullDeletions,
 				&wire.PullDeletionsRequest{IsForHistory: true}, peer.Options{Class: rpc.ClassBulk, Timeout: announceTimeout})
 			if err == nil {
-				feed.addHistory(source, response.Pending.IDs)
+				feed.addHistory(source, &response.Pending)
 			}
 		}
 	}
 }
 
-func (feed *Feed) addHistory(source clustermap.NodeIndex, ids []videoid.ID) {
+func (feed *Feed) addHistory(source clustermap.NodeIndex, received *wire.Announcement) {
+	feed.applyHistoryRecords(received.Hidden) // Guard: HistoryHasRecords.
 	feed.mutex.Lock()
 	if feed.history.isCopying {
 		feed.history.offers[source] = -1
-		feed.history.copiedCount = len(ids)
+		feed.history.copiedCount = countEntries(received)
 		feed.history.logCursor = feed.log.getEnd()
 		feed.history.isCopying = false
 	}
-	newIDs := feed.history.copied.addIDs(slices.DeleteFunc(ids, feed.log.containsID), nil)
+	newIDs := feed.history.copied.addIDs(slices.DeleteFunc(received.IDs, feed.log.containsID), nil)
 	feed.mutex.Unlock()
 	feed.purgeVideos(newIDs)
 	if feed.Freshness.IsBehind() {

@@ -1,11 +1,14 @@
 package deletion
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -20,68 +23,146 @@ const (
 	maxHopCount = 48
 )
 
-// deletionLog holds the latest logCapacity deletions in the order of their arrival.
+// logEntry is a deletion, or a visibility record that hides a video.
+type logEntry struct {
+	id videoid.ID
+	// hopCount is the number of nodes that the entry has passed, with this one.
+	hopCount byte
+	record   *visibility.Record // Nil for a deletion.
+	// addedAfter is the time from the log's createdAt to the entry's arrival.
+	addedAfter time.Duration
+}
+
+// recordKey identifies a logged record. A video can be hidden again, and then has another ballot.
+type recordKey struct {
+	id     videoid.ID
+	ballot visibility.Ballot
+}
+
+func getRecordKey(record *visibility.Record) recordKey {
+	return recordKey{record.ID, record.AcceptedBallot} // Guard: LogKeyHasBallot.
+}
+
+// deletionLog holds the latest logCapacity entries in the order of their arrival.
 type deletionLog struct {
-	ids []videoid.ID
-	// hopCounts has, for each of ids, the number of nodes that it has passed, with this one.
-	hopCounts []byte
-	// addedAfter has, for each of ids, the time from createdAt to its arrival.
-	addedAfter []time.Duration
-	createdAt  time.Time
-	// start is the sequence number of ids[0]. It begins at a random value, so that a cursor
+	entries   []logEntry
+	createdAt time.Time
+	// start is the sequence number of entries[0]. It begins at a random value, so that a cursor
 	// into the log of an earlier process is outside this one.
-	start uint64
-	idSet map[videoid.ID]struct{}
+	start     uint64
+	idSet     map[videoid.ID]struct{} // Of the deletions.
+	recordSet map[recordKey]struct{}
+	// tracker keeps a video's record while this log has one, because a candidate may not have received it yet.
+	tracker *freshness.Tracker
 }
 
-func newDeletionLog() *deletionLog {
-	return &deletionLog{createdAt: time.Now(), start: 1 + rand.Uint64N(1<<62), idSet: map[videoid.ID]struct{}{}}
+func newDeletionLog(tracker *freshness.Tracker) *deletionLog {
+	return &deletionLog{
+		createdAt: time.Now(), start: 1 + rand.Uint64N(1<<62),
+		idSet: map[videoid.ID]struct{}{}, recordSet: map[recordKey]struct{}{}, tracker: tracker,
+	}
 }
 
-func (log *deletionLog) getEnd() uint64 { return log.start + uint64(len(log.ids)) }
+func (log *deletionLog) getEnd() uint64 { return log.start + uint64(len(log.entries)) }
 
+// containsID reports whether the log has the video's deletion.
 func (log *deletionLog) containsID(id videoid.ID) bool {
 	_, isLogged := log.idSet[id]
 	return isLogged
 }
 
-// addIDs appends and returns those of ids that the log lacks. An absent hop count is 0.
+func (log *deletionLog) containsRecord(record visibility.Record) bool {
+	_, isLogged := log.recordSet[getRecordKey(&record)]
+	return isLogged
+}
+
+// addIDs appends and returns those of ids that the log lacks.
 func (log *deletionLog) addIDs(ids []videoid.ID, hopCounts []byte) (newIDs []videoid.ID) {
-	elapsed := time.Since(log.createdAt)
 	for index, id := range ids {
-		var hopCount byte
-		if index < len(hopCounts) {
-			hopCount = hopCounts[index]
+		if !log.containsID(id) && log.tryAppendEntry(logEntry{id: id}, hopCounts, index) {
+			log.idSet[id] = struct{}{}
+			newIDs = append(newIDs, id)
 		}
-		if log.containsID(id) || hopCount >= maxHopCount {
-			continue
-		}
-		if len(log.ids) == logCapacity {
-			delete(log.idSet, log.ids[0])
-			log.ids, log.hopCounts, log.addedAfter, log.start = log.ids[1:], log.hopCounts[1:], log.addedAfter[1:], log.start+1
-		}
-		log.ids, log.hopCounts, log.addedAfter = append(log.ids, id), append(log.hopCounts, hopCount+1), append(log.addedAfter, elapsed)
-		log.idSet[id], newIDs = struct{}{}, append(newIDs, id)
 	}
 	return newIDs
 }
 
-// findCursor returns the sequence number of the first deletion that arrived within age.
+// addRecords appends and returns those of records that hide their videos, and that the log lacks.
+func (log *deletionLog) addRecords(records []visibility.Record, hopCounts []byte) (newRecords []visibility.Record) {
+	for index, record := range records {
+		if record.IsHidden() && !log.containsRecord(record) && log.tryAppendEntry(logEntry{id: record.ID, record: &record}, hopCounts, index) {
+			log.recordSet[getRecordKey(&record)] = struct{}{}
+			log.tracker.UpdateState(func(state *freshness.State) { state.PinRecord(record.ID) }) // Guard: TableKeepsLoggedRecord.
+			newRecords = append(newRecords, record)
+		}
+	}
+	return newRecords
+}
+
+// tryAppendEntry appends entry, unless it has passed maxHopCount nodes. An absent element of hopCounts is 0.
+func (log *deletionLog) tryAppendEntry(entry logEntry, hopCounts []byte, index int) (isAppended bool) {
+	if index < len(hopCounts) {
+		entry.hopCount = hopCounts[index]
+	}
+	if entry.hopCount >= maxHopCount {
+		return false
+	}
+	if len(log.entries) == logCapacity {
+		log.removeOldestEntry()
+	}
+	entry.hopCount++
+	entry.addedAfter = time.Since(log.createdAt)
+	log.entries = append(log.entries, entry)
+	return true
+}
+
+func (log *deletionLog) removeOldestEntry() {
+	oldest := log.entries[0]
+	if oldest.record == nil {
+		delete(log.idSet, oldest.id)
+	} else {
+		delete(log.recordSet, getRecordKey(oldest.record))
+		log.tracker.UpdateState(func(state *freshness.State) { state.UnpinRecord(oldest.id) })
+	}
+	log.entries = log.entries[1:]
+	log.start++
+}
+
+// findCursor returns the sequence number of the first entry that arrived within age.
 func (log *deletionLog) findCursor(age time.Duration) uint64 {
-	index, _ := slices.BinarySearch(log.addedAfter, time.Since(log.createdAt)-age)
+	index, _ := slices.BinarySearchFunc(log.entries, time.Since(log.createdAt)-age, func(entry logEntry, addedAfter time.Duration) int {
+		return cmp.Compare(entry.addedAfter, addedAfter)
+	})
 	return log.start + uint64(index)
 }
 
-// findTail returns the sequence number of the first of the last count deletions.
+// findTail returns the sequence number of the first of the last count entries.
 func (log *deletionLog) findTail(count int) uint64 {
-	return log.start + uint64(max(0, len(log.ids)-count))
+	return log.start + uint64(max(0, len(log.entries)-count))
 }
 
-// buildAnnouncement returns at most limit deletions from cursor on, and the cursor that follows them.
-// It skips those beyond maxBacklog, and reports that as a gap. The returned IDs never change.
+// buildAnnouncement returns at most limit entries from cursor on, and the cursor that follows them.
+// It skips those beyond maxBacklog, and reports that as a gap.
 func (log *deletionLog) buildAnnouncement(cursor, limit uint64) (announcement wire.Announcement, end uint64) {
 	first := max(cursor, log.findTail(maxBacklog))
 	end = min(log.getEnd(), first+limit)
-	firstIndex, endIndex := first-log.start, end-log.start
-	return wire.Announcement{IDs: log.ids[firstIndex:endIndex], HopCounts: log.hopCounts[firstIndex:endIndex], HasGap: cursor < first}, end
+	announcement.HasGap = cursor < first
+	appendEntries(&announcement, log.entries[first-log.start:end-log.start])
+	return announcement, end
+}
+
+func appendEntries(announcement *wire.Announcement, entries []logEntry) {
+	for _, entry := range entries {
+		if entry.record == nil { // Guard: AnnouncementIsNoDeletion.
+			announcement.IDs = append(announcement.IDs, entry.id)
+			announcement.HopCounts = append(announcement.HopCounts, entry.hopCount)
+		} else {
+			announcement.Hidden = append(announcement.Hidden, *entry.record)
+			announcement.HiddenHopCounts = append(announcement.HiddenHopCounts, entry.hopCount)
+		}
+	}
+}
+
+func countEntries(announcement *wire.Announcement) int {
+	return len(announcement.IDs) + len(announcement.Hidden)
 }

@@ -19,7 +19,7 @@ func TestFloodBeyondLogCapacityEnds(t *testing.T) {
 		}
 		inFlight = append(inFlight, wire.Announcement{IDs: ids})
 	}
-	log := newDeletionLog()
+	log := newDeletionLog(nil)
 	for deliveryCount := 0; len(inFlight) > 0; deliveryCount, inFlight = deliveryCount+1, inFlight[1:] {
 		if deliveryCount > batchCount*(maxHopCount+1) {
 			t.Fatalf("the flood continues after deliveryCount=%d", deliveryCount)

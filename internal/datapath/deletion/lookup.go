@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -86,14 +87,17 @@ func NewLookups(options LookupOptions) *Lookups {
 }
 
 // AwaitEvidence returns nil once a read may use the video's data of generation. It returns videoid.ErrDeleted if a
-// candidate has the tombstone, and ErrNoEvidence if ctx ends first.
+// candidate has the tombstone, the error of a record that hides the video, and ErrNoEvidence if ctx ends first.
 func (lookups *Lookups) AwaitEvidence(ctx context.Context, id videoid.ID, generation cache.Generation) error {
 	for arrivedAt := time.Now(); ; {
 		// The node may have caught up by receiving this very deletion, so the log is read second.
 		isPermitted := lookups.Feed.Freshness.PermitsRead(id, generation, arrivedAt)
+		refusalErr := lookups.Feed.Freshness.CheckRefusal(id, arrivedAt)
 		switch {
 		case lookups.Feed.IsDeleted(id):
 			return videoid.ErrDeleted
+		case refusalErr != nil:
+			return refusalErr
 		case isPermitted:
 			return nil
 		case ctx.Err() != nil:
@@ -181,11 +185,15 @@ func (lookups *Lookups) runBatch(ctx context.Context, relay clustermap.NodeIndex
 	for index, lookup := range batch {
 		ids[index] = lookup.id
 	}
+	defer lookups.pinRecords(ids)() // Guard: HidingVoidsLookup.
 	var failures sync.WaitGroup
 	defer failures.Wait()
 	isIsolated := lookups.Feed.Freshness.IsIsolated()
-	receive := func(index int, status wire.Status) {
+	receive := func(index int, status wire.Status, record visibility.Record) {
 		lookups.lookupCounts.WithLabelValues(status.String()).Inc()
+		if record.AcceptedBallot != 0 {
+			lookups.Feed.applyRecords([]visibility.Record{record})
+		}
 		switch {
 		case status == wire.StatusDeleted:
 			lookups.Feed.recordTombstone(ids[index])
@@ -211,6 +219,19 @@ func (lookups *Lookups) runBatch(ctx context.Context, relay clustermap.NodeIndex
 	}
 }
 
+// pinRecords makes each record that is known now, or that arrives before unpinRecords, count for the lookups of ids.
+func (lookups *Lookups) pinRecords(ids []videoid.ID) (unpinRecords func()) {
+	updateRecords := func(update func(*freshness.State, videoid.ID)) {
+		lookups.Feed.Freshness.UpdateState(func(state *freshness.State) {
+			for _, id := range ids {
+				update(state, id)
+			}
+		})
+	}
+	updateRecords((*freshness.State).PinRecord)
+	return func() { updateRecords((*freshness.State).UnpinRecord) }
+}
+
 // handleMissingQuorum permits reads after a loss beyond the fault budget, but only of a video that holders still deliver.
 // A cache alone may have kept a video whose deletion was lost with them.
 func (lookups *Lookups) handleMissingQuorum(ctx context.Context, id videoid.ID, status wire.Status, evidence freshness.Evidence) {
@@ -232,5 +253,8 @@ func (lookups *Lookups) recordEvidence(id videoid.ID, evidence freshness.Evidenc
 		lookups.Feed.purgeVideos([]videoid.ID{id})
 	} else if isAccepted && scope == freshness.ScopeQuorum {
 		lookups.Cache.RaiseGeneration(id, evidence.Generation)
+		if lookups.Feed.Freshness.IsHidden(id) { // Stale chunks can enter the cache between that record's purge and the line above.
+			lookups.Feed.Purge(id)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -21,9 +22,12 @@ type quorumRead struct {
 	clusterMap *clustermap.Map
 	group      uint32
 	// candidates has the current and the previous holders of the candidate slots, in the order of preference.
-	candidates            []candidateRequest
-	summaries             map[clustermap.NodeIndex]wire.Summary // Of the candidates that have answered for every video.
-	isDeleted             []bool                                // By video.
+	candidates []candidateRequest
+	summaries  map[clustermap.NodeIndex]wire.Summary // Of the candidates that have answered for every video.
+	isDeleted  []bool                                // By video.
+	// records has the highest answer for each video. Unlike a tombstone, a hidden one decides nothing, because another
+	// candidate may have a later one.
+	records               []visibility.Record
 	isMapStale            bool
 	hasAskedCurrentHolder bool
 	isRegional            bool // See restrictToRegion.
@@ -46,6 +50,7 @@ func newQuorumRead(clusterMap *clustermap.Map, group uint32, videoCount, region,
 	read := &quorumRead{
 		clusterMap: clusterMap, group: group,
 		summaries: map[clustermap.NodeIndex]wire.Summary{}, isDeleted: make([]bool, videoCount),
+		records: make([]visibility.Record, videoCount),
 	}
 	localSlots := slices.Collect((clusterMap.GetCandidateSlots(group) & clusterMap.GetRegionSlots(group, region)).All())
 	remoteSlots := slices.Collect((clusterMap.GetCandidateSlots(group) &^ clusterMap.GetRegionSlots(group, region)).All())
@@ -91,6 +96,9 @@ func (read *quorumRead) recordReply(node clustermap.NodeIndex, answers []wire.To
 	candidate.isOutOfOrder = hasAnswered && candidate.isPrevious && read.hasAskedCurrentHolder
 	summary := wire.Summary{IsSynced: !candidate.isOutOfOrder, HasAllVolumes: !candidate.isOutOfOrder}
 	for index, answer := range answers {
+		if answer.Visibility != nil { // Guard: IsolationReadsRegionRecords.
+			read.records[index] = visibility.MergeRecords(read.records[index], *answer.Visibility)
+		}
 		switch answer.Status {
 		case wire.StatusOK:
 			summary.IsSynced = summary.IsSynced && answer.IsSynced

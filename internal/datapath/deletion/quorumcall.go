@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -20,8 +21,9 @@ const (
 	hedgeDelay = 500 * time.Millisecond
 )
 
-// statusReceiver takes the outcome of the lookup of the video at index, as quorumRead.getStatus defines it.
-type statusReceiver func(index int, status wire.Status)
+// statusReceiver takes the outcome of the lookup of the video at index, as quorumRead.getStatus defines it. record is the
+// highest that a candidate has reported, or the zero value.
+type statusReceiver func(index int, status wire.Status, record visibility.Record)
 
 // groupLookup is the part of a batch that concerns one group.
 type groupLookup struct {
@@ -72,7 +74,7 @@ func (lookups *Lookups) askCandidates(
 				return false
 			}
 			for position, index := range group.indexes {
-				receive(index, group.getStatus(position))
+				receive(index, group.getStatus(position), group.records[position])
 			}
 			return true
 		})
@@ -96,7 +98,7 @@ func splitByGroup(view peer.View, ids []videoid.ID, receive statusReceiver) (gro
 	groupsByNumber := map[uint32]*groupLookup{}
 	for index, id := range ids {
 		if !view.HasGroup(id.GetGroup()) {
-			receive(index, wire.StatusStale)
+			receive(index, wire.StatusStale, visibility.Record{})
 			continue
 		}
 		group := groupsByNumber[id.GetGroup()]

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -31,25 +32,29 @@ func (lookups *Lookups) readThroughRelay(
 	ctx context.Context, view peer.View, relay clustermap.NodeIndex, ids []videoid.ID, receive statusReceiver,
 ) {
 	statuses := make([]wire.Status, len(ids))
+	records := map[videoid.ID]visibility.Record{}
 	if relay != view.Self {
 		options := peer.Options{Timeout: lookupTimeout + announceTimeout}
 		options.HandlerTime = view.GetCrossRegionRoundTrip(ids[0].GetGroup())
 		if response, err := peer.Call(ctx, view, relay, wire.RelayLookup, &wire.IDList{IDs: ids}, options); err == nil {
 			copy(statuses, response.Statuses)
+			for _, record := range response.Records {
+				records[record.ID] = record
+			}
 		}
 	}
 	var remainingIDs []videoid.ID
 	var remainingIndexes []int
 	for index, status := range statuses {
 		if isDefinite(status) {
-			receive(index, status)
+			receive(index, status, records[ids[index]])
 		} else {
 			remainingIDs = append(remainingIDs, ids[index])
 			remainingIndexes = append(remainingIndexes, index)
 		}
 	}
-	lookups.askCandidates(ctx, view, remainingIDs, freshness.ScopeQuorum, func(index int, status wire.Status) {
-		receive(remainingIndexes[index], status)
+	lookups.askCandidates(ctx, view, remainingIDs, freshness.ScopeQuorum, func(index int, status wire.Status, record visibility.Record) {
+		receive(remainingIndexes[index], status, record)
 	})
 }
 
@@ -57,16 +62,19 @@ func isDefinite(status wire.Status) bool {
 	return status == wire.StatusOK || status == wire.StatusDeleted
 }
 
-func (lookups *Lookups) handleRelayLookup(ctx context.Context, _ peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
+func (lookups *Lookups) handleRelayLookup(ctx context.Context, _ peer.Origin, request *wire.IDList) (*wire.RelayedLookups, error) {
 	if len(request.IDs) > maxLookupBatchSize {
 		return nil, fmt.Errorf("relay a lookup: videoCount=%d exceeds maxLookupBatchSize=%d", len(request.IDs), maxLookupBatchSize)
 	}
-	statuses := make([]wire.Status, len(request.IDs))
+	response := &wire.RelayedLookups{Statuses: make([]wire.Status, len(request.IDs))}
 	view := lookups.Feed.Network.GetView()
-	lookups.askCandidates(ctx, view, request.IDs, freshness.ScopeQuorum, func(index int, status wire.Status) {
+	lookups.askCandidates(ctx, view, request.IDs, freshness.ScopeQuorum, func(index int, status wire.Status, record visibility.Record) {
 		if isDefinite(status) {
-			statuses[index] = status
+			response.Statuses[index] = status
+		}
+		if record.AcceptedBallot != 0 {
+			response.Records = append(response.Records, record)
 		}
 	})
-	return &wire.StatusList{Statuses: statuses}, nil
+	return response, nil
 }

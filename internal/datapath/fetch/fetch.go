@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -170,6 +171,10 @@ func (fetch *Fetch) BeginRound() (round, error) {
 	// A later deletion removes the caller's flight. After an earlier one, that flight would move its chunks to the cache.
 	if options.IsDeleted(id) {
 		return round{}, videoid.ErrDeleted
+	}
+	// The same holds for a record that hides the video, but repair and promotions need its bytes.
+	if options.Freshness.IsHidden(id) {
+		generation = cache.StaleGeneration
 	}
 	fetch.View = options.Network.GetView()
 	current := round{clusterMap: fetch.Map, self: fetch.Self, generation: generation, headLayout: options.GetHeadLayout()}

@@ -272,7 +272,7 @@ func (machine *Machine) endGather(now time.Duration) {
 			machine.shards.fragments.Count(), machine.plan.requiredCount, erasure.ErrTooFewFragments))
 	case machine.goal.Request.Range.Count == 0: // checkResults has verified the manifest.
 		machine.answer.Span.Manifest = machine.shards.manifest
-		machine.answer.Span.Generation = machine.shards.generation
+		machine.answer.Span.Generation = machine.getShardGeneration()
 		machine.finishFetch(now, nil)
 	default:
 		machine.startVerification(now)

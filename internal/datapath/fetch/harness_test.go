@@ -87,6 +87,7 @@ type fakeNode struct {
 	diskBacklog                                    time.Duration
 	lacksHead                                      bool // Its fragment has a start shard instead.
 	isWrong, isStale, isSlow, redirects, isPopular bool
+	lacksRecord                                    bool // It has no visibility records, like a holder outside the candidate slots.
 }
 
 type sentCall struct {
@@ -281,6 +282,9 @@ func (fake *fakeDriver) StartShardRead(tag int, node clustermap.NodeIndex, reque
 		defer response.Release()
 		for index := 0; err == nil && index < len(sent.shards); index++ {
 			result := wire.ShardResult{Status: called.fragment, Freshness: wire.GetFreshness(!called.isStale)}
+			if !called.isStale && !called.lacksRecord {
+				result.Freshness = wire.FreshnessVisible
+			}
 			payload := fake.readShards(sent.shards[index])
 			if requested := sent.shards[index].Range; sent.isHead && result.Status == wire.StatusOK && called.lacksHead {
 				result.Status = wire.StatusNoHead

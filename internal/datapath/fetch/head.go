@@ -8,7 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/freshness"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -121,7 +121,10 @@ func (machine *Machine) applyHead(now time.Duration, index int, results []wire.S
 func (machine *Machine) keepHead(result *wire.ShardResult, manifest []byte) {
 	span := &machine.answer.Span
 	span.Manifest = bytes.Clone(manifest)
-	span.Generation = freshness.GetReceivedGeneration(result.Freshness, machine.generation)
+	span.Generation = cache.StaleGeneration
+	if result.Freshness == wire.FreshnessVisible { // A node that has just got the head's slot may lack the visibility record.
+		span.Generation = machine.generation
+	}
 	for chunk := range slices.Chunk(result.Shards, videoid.ChunkBytes) {
 		span.Chunks = append(span.Chunks, chunk)
 		span.Owners = append(span.Owners, result.Owner.Retain())

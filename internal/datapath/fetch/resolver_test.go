@@ -159,6 +159,22 @@ func TestOneStaleHolderMakesRebuildStale(t *testing.T) {
 	}
 }
 
+func TestRebuildIsStaleUnlessASourceHasTheVisibilityRecord(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		sizeBytes, chunkCount int
+	}{"shards": {smallVideoBytes, 1}, "manifest": {1 << 20, 0}, "head": {4 << 20, 1}} {
+		fake := newFakeDriver(t, createVideo(t, testWidth, testCase.sizeBytes))
+		fake.changeAllNodes(func(changed *fakeNode) { changed.lacksRecord = true })
+		for _, expected := range []cache.Generation{cache.StaleGeneration, testGeneration} {
+			if answer := fake.runFetch(fake.createRebuildGoal(0, testCase.chunkCount)); answer.Err != nil || answer.Span.Generation != expected {
+				t.Errorf("%s: generation=%d expected=%d err=%v", name, answer.Span.Generation, expected, answer.Err)
+			}
+			fake.getHolder(0).lacksRecord = false
+			fake.getHolder(1).lacksRecord = false
+		}
+	}
+}
+
 func TestWrongShardIsAvoidedAndReported(t *testing.T) {
 	fake := newFakeDriver(t, createVideo(t, testWidth, smallVideoBytes))
 	fake.getHolder(1).isWrong = true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -28,6 +29,8 @@ type shardSet struct {
 	manifest  videoid.Manifest
 	// generation starts as that of the round. One stale holder makes the whole range stale.
 	generation cache.Generation
+	// isVisible says that a result had wire.FreshnessVisible.
+	isVisible bool
 }
 
 // resetShards prepares a set that has no shards.
@@ -76,7 +79,9 @@ func checkResults(ranges []wire.ShardRange, results []wire.ShardResult) (fragmen
 // addResults keeps the results for which checkResults returned fragments, with references of its own.
 func (set *shardSet) addResults(ranges []wire.ShardRange, results []wire.ShardResult, fragments clustermap.SlotSet) {
 	for index := range ranges {
-		set.generation = freshness.GetReceivedGeneration(results[index].Freshness, set.generation)
+		received := results[index].Freshness
+		set.generation = freshness.GetReceivedGeneration(received, set.generation)
+		set.isVisible = set.isVisible || received == wire.FreshnessVisible
 		if fragment := ranges[index].Fragment; ranges[index].Range.Count == 0 {
 			set.manifest = bytes.Clone(results[index].Shards)
 		} else if fragments.Has(fragment) && !set.fragments.Has(fragment) {
@@ -85,6 +90,15 @@ func (set *shardSet) addResults(ranges []wire.ShardRange, results []wire.ShardRe
 		}
 	}
 	set.fragments |= fragments
+}
+
+// getShardGeneration returns the generation of a range from machine.shards. Only candidates have visibility records, so
+// the range is stale unless one of them has reported that the video is visible.
+func (machine *Machine) getShardGeneration() cache.Generation {
+	if !machine.shards.isVisible && machine.clusterMap.AllowsFormat(visibility.FormatVersion) { // Guard: FragmentsAloneAreStale.
+		return cache.StaleGeneration
+	}
+	return machine.shards.generation
 }
 
 func (set *shardSet) releaseShards() {

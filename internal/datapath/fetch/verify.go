@@ -52,7 +52,7 @@ func (machine *Machine) verifyBytes(buffers *buffer.Pool) {
 		span.Chunks = append(span.Chunks, owner.Bytes())
 	}
 	span.Manifest = machine.shards.manifest
-	span.Generation = machine.shards.generation
+	span.Generation = machine.getShardGeneration()
 	first := &machine.firstShards
 	if first.fragments != 0 {
 		span.Manifest = first.manifest

@@ -3,15 +3,7 @@ package freshness
 import (
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/cache"
-)
-
-// An evidenceTable rotates after rotationCount entries or rotationInterval. So it stays below 16 MB, and a stale holder
-// costs a gateway at most one lookup per video and rotationInterval.
-const (
-	rotationCount    = 1 << 15
-	rotationInterval = time.Minute
 )
 
 // Scope tells which candidates have answered a lookup.
@@ -37,42 +29,5 @@ type Evidence struct {
 	Scope      Scope
 }
 
-// evidenceTable holds the latest lookups of one generation. A lost entry costs another lookup. The zero value is empty.
-type evidenceTable struct {
-	newerEntries, olderEntries map[videoid.ID]Evidence
-	rotatedAt                  time.Time
-}
-
-func (table *evidenceTable) getEntry(id videoid.ID) Evidence {
-	if evidence, exists := table.newerEntries[id]; exists {
-		return evidence
-	}
-	return table.olderEntries[id]
-}
-
-func (table *evidenceTable) addEntry(id videoid.ID, evidence Evidence) {
-	if len(table.newerEntries) == rotationCount {
-		table.rotateEntries()
-	}
-	if table.newerEntries == nil {
-		table.newerEntries = map[videoid.ID]Evidence{}
-	}
-	table.newerEntries[id] = evidence
-}
-
-func (table *evidenceTable) removeEntry(id videoid.ID) {
-	delete(table.newerEntries, id)
-	delete(table.olderEntries, id)
-}
-
-func (table *evidenceTable) expireEntries(now time.Time) {
-	if now.Sub(table.rotatedAt) >= rotationInterval {
-		table.rotateEntries()
-		table.rotatedAt = now
-	}
-}
-
-func (table *evidenceTable) rotateEntries() {
-	table.olderEntries = table.newerEntries
-	table.newerEntries = nil
-}
+// evidenceTable holds the latest lookups of one generation. A lost entry costs another lookup.
+type evidenceTable = rotatingTable[Evidence]

@@ -9,8 +9,11 @@
 //     its backlog and its history. Whatever it sends meanwhile is stale.
 //   - A node is late once it has been behind and connected for LateDelay. Every read then needs a recent lookup.
 //
+// A visibility record can hide a video without deleting it (records.go). While the highest record that a node knows hides
+// the video, the node has no evidence for it, and each lookup renews a refusal instead.
+//
 // State is the state machine, which does no I/O and reads no clock. Tracker shares one State among goroutines.
-// spec/deletion checks these rules, and journal/fail-closed-lookups.md gives their reasons.
+// spec/deletion checks these rules, and journal/fail-closed-lookups.md and journal/hidden-reads.md give their reasons.
 package freshness
 
 import (
@@ -52,6 +55,7 @@ type State struct {
 	// roundGenerations has, by group, the generation in which its latest complete tombstone round began.
 	roundGenerations map[uint32]cache.Generation
 	evidence         evidenceTable
+	records          recordTable
 }
 
 // NewState returns the state of a process that starts at now. A start is no gap, because its cache is empty.
@@ -78,6 +82,7 @@ func (state *State) Advance(now time.Time, isolatedDuration time.Duration) {
 		state.lateAt = now.Add(LateDelay)
 	}
 	state.evidence.expireEntries(now)
+	state.records.unpinned.expireEntries(now)
 }
 
 func (state *State) detectPause(now time.Time) {
@@ -123,8 +128,14 @@ func (state *State) RecordTombstoneRound(generation cache.Generation, groups []u
 	}
 }
 
-// RecordLookup takes a lookup that found no tombstone, and reports whether it was sent after the latest gap.
+// RecordLookup takes a lookup that found no tombstone, after the MergeRecord of its answer. It is evidence unless it was
+// sent before the latest gap, or the video is hidden. The lookup may have missed a record that is not durable yet.
 func (state *State) RecordLookup(id videoid.ID, evidence Evidence) (isAccepted bool) {
+	if record := state.records.getEntry(id); record.hiddenErr != nil { // Guard: EvidenceOutranksHiding.
+		record.lookupSentAt = evidence.SentAt
+		state.records.setEntry(id, record)
+		return false
+	}
 	if evidence.Generation != state.generation {
 		return false
 	}
@@ -189,6 +200,9 @@ func (state *State) ApplyEvidence(id videoid.ID, generation cache.Generation) ca
 
 // PermitsRead reports whether a read that arrived at arrivedAt may use data of generation without another lookup.
 func (state *State) PermitsRead(id videoid.ID, generation cache.Generation, arrivedAt time.Time) bool {
+	if state.IsHidden(id) {
+		return false
+	}
 	if state.ApplyEvidence(id, generation) >= state.GetMinServedGeneration() {
 		return true
 	}

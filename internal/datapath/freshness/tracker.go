@@ -59,6 +59,20 @@ func (tracker *Tracker) PermitsRead(id videoid.ID, generation cache.Generation, 
 	return tracker.state.PermitsRead(id, generation, arrivedAt)
 }
 
+// IsHidden is State.IsHidden. No cache hit calls it, because the cache has at most stale data of a hidden video.
+func (tracker *Tracker) IsHidden(id videoid.ID) bool {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.IsHidden(id)
+}
+
+// CheckRefusal is State.CheckRefusal.
+func (tracker *Tracker) CheckRefusal(id videoid.ID, arrivedAt time.Time) error {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.CheckRefusal(id, arrivedAt)
+}
+
 // ApplyEvidence is State.ApplyEvidence.
 func (tracker *Tracker) ApplyEvidence(id videoid.ID, generation cache.Generation) cache.Generation {
 	if generation == tracker.GetGeneration() {
@@ -110,7 +124,7 @@ func (tracker *Tracker) CheckAdmission() error {
 
 // GetReceivedGeneration returns the generation of the data in the response to a request that was sent in sentGeneration.
 func GetReceivedGeneration(freshness wire.Freshness, sentGeneration cache.Generation) cache.Generation {
-	if freshness == wire.FreshnessCurrent {
+	if freshness == wire.FreshnessCurrent || freshness == wire.FreshnessVisible {
 		return sentGeneration
 	}
 	return cache.StaleGeneration

@@ -66,6 +66,8 @@ type GroupTable struct {
 	ready           atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
 	// continued has the groups that the node served under the previous map too, whether or not they are still ready.
 	continued atomic.Pointer[map[uint32]struct{}]
+	// pulledAsCandidate has the groups that have become ready while HoldsCandidateSlot was true, as it has been since.
+	pulledAsCandidate atomic.Pointer[map[uint32]struct{}]
 	// onIncomplete fires when ListIncompleteGroups may have gained a group.
 	onIncomplete wait.Trigger
 
@@ -231,6 +233,9 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	}
 	table.continued.Store(&continued)
 	table.ready.Store(&ready)
+	pulledAsCandidate := maps.Clone(*table.pulledAsCandidate.Load())
+	maps.DeleteFunc(pulledAsCandidate, func(group uint32, _ struct{}) bool { return !HoldsCandidateSlot(view, group) })
+	table.pulledAsCandidate.Store(&pulledAsCandidate)
 	table.epoch, table.groups = view.Epoch, groups
 	if isReplacementCommitted {
 		table.replacedAt = table.identity.CommittedAt
@@ -368,6 +373,15 @@ func (table *GroupTable) IsReady(group uint32) bool {
 	return isReady
 }
 
+// hasVisibilityRecords reports whether the node has pulled a group's visibility records, and has stored the announced ones since.
+func (table *GroupTable) hasVisibilityRecords(view peer.View, group uint32) bool {
+	if !HoldsCandidateSlot(view, group) || !table.IsServing(group) {
+		return false
+	}
+	_, hasPulled := (*table.pulledAsCandidate.Load())[group]
+	return hasPulled
+}
+
 // IsServing reports whether the node may serve the records that it has of a group. Unless the group is also ready, it may
 // lack the tombstones of other videos.
 func (table *GroupTable) IsServing(group uint32) bool {
@@ -395,6 +409,7 @@ func (table *GroupTable) withdrawGroups(groups []uint32) {
 func (table *GroupTable) stopServing() {
 	table.ready.Store(&map[uint32]struct{}{})
 	table.continued.Store(&map[uint32]struct{}{})
+	table.pulledAsCandidate.Store(&map[uint32]struct{}{})
 }
 
 // GetState returns the state of this node's slot in a group. Without a slot, its flags are false.
@@ -448,6 +463,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		return
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
+	pulledAsCandidate := maps.Clone(*table.pulledAsCandidate.Load())
 	lossGroupCount := len(table.stored.LossGroups)
 	for _, group := range groups {
 		if slices.Contains(observation.fencedGroups, group) {
@@ -463,7 +479,11 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		if isReady {
 			ready[group] = struct{}{}
 		}
+		if isReady && HoldsCandidateSlot(observation.view, group) && HoldsCandidateSlot(table.network.GetView(), group) {
+			pulledAsCandidate[group] = struct{}{}
+		}
 	}
+	table.pulledAsCandidate.Store(&pulledAsCandidate)
 	table.ready.Store(&ready)
 	if !maps.Equal(slots, table.stored.Slots) || len(table.stored.LossGroups) != lossGroupCount {
 		table.stored.Slots = slots

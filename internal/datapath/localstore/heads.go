@@ -48,7 +48,7 @@ func (local *Store) serveHead(part *wire.ShardRange, class diskqueue.Class) (chu
 	if err := local.checkHeadServable(&part.Range); err != nil {
 		return wire.ShardResult{Status: wire.GetStatus(err)}, manifest
 	}
-	freshness := local.getFreshness(id.GetGroup())
+	freshness := local.getFreshness(id)
 	access := DiskAccess{Class: class, SkipsReadAhead: true}
 	payload, owner, err := local.readTrailer(id, part.Fragment, erasure.TrailerHead, head.GetPayloadBytes(id, part.Range.GetEnd()), access)
 	if errors.Is(err, errNoSuchTrailer) {

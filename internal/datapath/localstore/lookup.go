@@ -20,8 +20,10 @@ func (local *Store) handleReadTombstones(
 	hadFailedVolume := local.HasFailedVolume()
 	for index, id := range request.IDs {
 		wasSynced := local.Groups.IsSynced(id.GetGroup())
+		record := local.getVisibility(id) // The check of the slot list must follow, as for the tombstone.
 		status := wire.GetStatus(local.checkNoTombstone(id, origin.Epoch))
 		response.Answers[index] = wire.TombstoneAnswer{Status: status, IsSynced: wasSynced && local.Groups.IsSynced(id.GetGroup())}
+		response.Answers[index].Visibility = record.GetAccepted()
 	}
 	hasFailedVolume := hadFailedVolume || local.HasFailedVolume()
 	for index, id := range request.IDs {

@@ -92,7 +92,7 @@ func (local *Store) tryReadShards(ranges []wire.ShardRange) *wire.ReadShardsResp
 		codec := view.GetCodec(id.GetGroup())
 		shard := unused[:codec.GetFragmentBytes(id)]
 		unused = unused[len(shard):]
-		freshness := local.getFreshness(id.GetGroup())
+		freshness := local.getFreshness(id)
 		if !local.Blobs.TryReadPayload(GetFragmentKey(id, ranges[index].Fragment), uint32(codec.GetProfile()), shard) {
 			return nil
 		}

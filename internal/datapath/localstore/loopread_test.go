@@ -45,9 +45,10 @@ func TestShardReadOnLoopKeepsTheGuardsOfAJob(t *testing.T) {
 		t.Error("a group was served before its tombstones were synchronized")
 	}
 	local.Groups.StartObservation(network.GetView()).MarkReady([]uint32{0})
-	for _, isCurrent = range []bool{false, true} {
+	for _, expected := range []wire.Freshness{wire.FreshnessStale, wire.FreshnessVisible} {
+		isCurrent = expected == wire.FreshnessVisible
 		result := local.tryReadShards(ranges).Results[0]
-		if !bytes.Equal(result.Shards, record.Payload) || result.Freshness != wire.GetFreshness(isCurrent) {
+		if !bytes.Equal(result.Shards, record.Payload) || result.Freshness != expected {
 			t.Errorf("isCurrent=%t: result=%+v", isCurrent, result)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -44,6 +45,8 @@ type Options struct {
 	CheckFence func() error
 	// AreRecordsCurrent reports whether this node has every deletion of a group's records. If it is nil, they count as stale.
 	AreRecordsCurrent func(group uint32) bool
+	// GetVisibility returns this node's record of a video as its candidate, and does not block. If it is nil, there are none.
+	GetVisibility func(id videoid.ID) visibility.Record
 	// OnDeletion runs for videos whose tombstones this node has just learned of.
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.

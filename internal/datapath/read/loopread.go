@@ -60,7 +60,7 @@ func (task *startTask) RunOnLoop(loop *eventloop.Loop) {
 	stream := &read.stream
 	reader := stream.reader
 	// A cached chunk has missed because it needs a lookup.
-	if reader.CheckServable(stream.id) != nil || reader.Cache.Contains(stream.id, 0) {
+	if reader.CheckServable(stream.id) != nil || reader.Freshness.IsHidden(stream.id) || reader.Cache.Contains(stream.id, 0) {
 		loop.StartJob((*continuationJob)(read), eventloop.JobLong)
 		return
 	}
@@ -83,7 +83,7 @@ func (read *loopRead) RunOnLoop(loop *eventloop.Loop) {
 	read.trace.EndPhase(loop.GetTime())
 	read.trace.AddNested(&waiter.Trace)
 	read.err = stream.reader.checkAfterWait(stream.id, waiter.Err)
-	needsLookup := read.err == nil && stream.reader.Freshness.NeedsEvidence(waiter.Span.Generation)
+	needsLookup := read.err == nil && stream.needsLookup(waiter.Span.Generation)
 	if needsLookup || read.err != nil && stream.mustRetry(read.err) {
 		loop.StartJob((*continuationJob)(read), eventloop.JobLong)
 		return

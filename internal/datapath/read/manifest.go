@@ -23,12 +23,12 @@ func (reader *Reader) loadManifest(ctx context.Context, id videoid.ID, isStarted
 	if id.GetManifestBytes() == 0 {
 		return nil, reader.CheckVideo(ctx, id)
 	}
-	if err := reader.CheckServable(id); err != nil {
-		return nil, err
-	}
 	stream := reader.newStream(id, cache.ManifestIndex, isStarted)
 	if !isStarted {
 		stream.priority = wire.PriorityNew
+	}
+	if err := stream.checkBeforeFetch(ctx); err != nil {
+		return nil, err
 	}
 	span, isCached := flight.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id})
 	if !isCached {

@@ -7,6 +7,7 @@
 // Invariants:
 //   - Every chunk is verified against its ID before it is returned or cached.
 //   - No client gets stale data, or any data of a late gateway, before a lookup permits it (package freshness).
+//   - No client gets a video that a visibility record hides, and the cache has at most stale data of it.
 //   - Concurrent misses share one fetch.
 //   - Only a read that has sent nothing to its client has a deadline, and only the start of a view can be shed.
 package read
@@ -14,6 +15,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -80,7 +82,7 @@ func NewReader(ctx context.Context, options Options) *Reader {
 	return reader
 }
 
-// PurgeVideo removes a deleted video from the cache, and keeps the flights and streams in progress from adding it again.
+// PurgeVideo removes a deleted or hidden video from the cache, and keeps the flights and streams in progress from adding it again.
 // Those can outlast the time for which CheckServable knows of the deletion.
 func (reader *Reader) PurgeVideo(id videoid.ID) {
 	reader.getPurgeCounter(id).Add(1)
@@ -95,11 +97,23 @@ func (reader *Reader) getPurgeCounter(id videoid.ID) *atomic.Uint32 {
 // CheckVideo returns nil if the video is readable: it is cached whole, or a replica or enough fragments answer from
 // their disks. Neither a commit marker, nor the lack of a tombstone, nor a cached part shows that.
 func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
-	if err := reader.CheckServable(id); err != nil {
+	return reader.checkVideo(ctx, reader.newStream(id, 0, false))
+}
+
+// CheckVideoIgnoringRecord is CheckVideo, except that it succeeds for a hidden video that is readable.
+func (reader *Reader) CheckVideoIgnoringRecord(ctx context.Context, id videoid.ID) (isRetained bool, err error) {
+	probe := reader.newStream(id, 0, false)
+	probe.ignoresRecord = true
+	err = reader.checkVideo(ctx, probe)
+	return errors.Is(probe.hiddenErr, videoid.ErrRetained), err
+}
+
+func (reader *Reader) checkVideo(ctx context.Context, probe *stream) error {
+	defer probe.Close()
+	if err := probe.checkBeforeFetch(ctx); err != nil {
 		return err
 	}
-	probe := reader.newStream(id, 0, false)
-	defer probe.Close()
+	id := probe.id
 	if index, generation := reader.skipCachedChunks(id, 0, id.GetChunkCount()-1); index == id.GetChunkCount() {
 		return probe.awaitEvidence(ctx, generation)
 	}
@@ -170,7 +184,7 @@ func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk,
 	if err == nil {
 		err = probe.awaitEvidence(ctx, generation)
 	}
-	if err := reader.checkAfterWait(id, err); fetch.IsFinal(err) {
+	if err := reader.checkAfterWait(id, err); fetch.IsFinal(err) || isHiddenError(err) {
 		return err
 	}
 	if probe.route.IsCommitted && !probe.route.IsStripeUnreachable {
@@ -293,8 +307,8 @@ func (reader *Reader) isWorthCaching(chunkRange wire.ChunkRange, answer *fetch.A
 func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span localstore.Span) {
 	span.Generation = reader.Freshness.ApplyEvidence(chunkRange.ID, span.Generation)
 	flight.AddToCache(reader.Cache, chunkRange, span)
-	// A deletion that purged the cache during the fetch is visible by now.
-	if reader.CheckServable(chunkRange.ID) != nil {
+	// A deletion or a record that purged the cache during the fetch is visible by now.
+	if reader.CheckServable(chunkRange.ID) != nil || reader.Freshness.IsHidden(chunkRange.ID) {
 		reader.Cache.Remove(chunkRange.ID)
 	}
 }

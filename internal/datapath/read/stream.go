@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -31,6 +32,10 @@ type stream struct {
 
 	route fetch.Route
 
+	// ignoresRecord makes the stream read a hidden video. hiddenErr is then the refusal that it has ignored last.
+	ignoresRecord bool
+	hiddenErr     error
+
 	waiter     flight.Waiter // Its span is the current range.
 	firstChunk int           // Of the current range.
 	index      int           // The chunk of the current range that was read last.
@@ -42,6 +47,13 @@ type stream struct {
 // already has a part of its response.
 func (reader *Reader) OpenStream(id videoid.ID, lastChunk int, isStarted bool) cache.Stream {
 	return reader.newStream(id, lastChunk, isStarted)
+}
+
+// OpenStreamIgnoringRecord is OpenStream for an export, which also reads a video that is blocked or retained.
+func (reader *Reader) OpenStreamIgnoringRecord(id videoid.ID, lastChunk int) cache.Stream {
+	opened := reader.newStream(id, lastChunk, false)
+	opened.ignoresRecord = true
+	return opened
 }
 
 func (reader *Reader) newStream(id videoid.ID, lastChunk int, isStarted bool) *stream {
@@ -116,12 +128,26 @@ func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, err
 	return chunk, nil
 }
 
+// checkBeforeFetch refuses a video that is known to be deleted or hidden, so that its reads reach no holder's disk.
+func (stream *stream) checkBeforeFetch(ctx context.Context) error {
+	if err := stream.reader.CheckServable(stream.id); err != nil {
+		return err
+	}
+	return stream.awaitEvidence(ctx, math.MaxUint32) // Data of that generation needs a lookup only if its video is hidden.
+}
+
+// needsLookup reports whether a read of data of generation depends on Options.AwaitEvidence. A fetch that began before
+// the video's record arrived has no stale mark.
+func (stream *stream) needsLookup(generation cache.Generation) bool {
+	return stream.reader.Freshness.NeedsEvidence(generation) || stream.reader.Freshness.IsHidden(stream.id)
+}
+
 // awaitEvidence returns nil once the client may get data of generation, which usually is at once.
 //
 // A new read keeps its deadline. A later slice of a view may have waited for a full link until now, so it gets another
 // fetch.StartTimeout. A response that has begun can only be truncated, so it waits as long as it would for a resolver.
 func (stream *stream) awaitEvidence(ctx context.Context, generation cache.Generation) error {
-	if !stream.reader.Freshness.NeedsEvidence(generation) {
+	if !stream.needsLookup(generation) {
 		return nil
 	}
 	deadline := stream.deadline
@@ -133,15 +159,22 @@ func (stream *stream) awaitEvidence(ctx context.Context, generation cache.Genera
 	lookupCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := stream.reader.AwaitEvidence(lookupCtx, stream.id, generation)
+	if stream.ignoresRecord && isHiddenError(err) { // The lookup has found no tombstone.
+		stream.hiddenErr, err = err, nil
+	}
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		err = ctx.Err() // The client has left.
 	}
 	return stream.reader.checkAfterWait(stream.id, err)
 }
 
+func isHiddenError(err error) bool {
+	return errors.Is(err, videoid.ErrBlocked) || errors.Is(err, videoid.ErrRetained)
+}
+
 // loadChunk returns a chunk from the cache or from a fetch. It may be stale.
 func (stream *stream) loadChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if err := stream.reader.CheckServable(stream.id); err != nil {
+	if err := stream.checkBeforeFetch(ctx); err != nil {
 		return cache.Chunk{}, err
 	}
 	for delay := time.Duration(0); !stream.hasChunk(index); delay = fetch.FirstRetryDelay {

@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -49,6 +50,9 @@ func (resolver *Resolver) answerAsCandidate(
 ) *wire.ReadChunksResponse {
 	wasBehind := resolver.Freshness.IsBehind()
 	generation := resolver.Freshness.GetRecordGeneration(request.Range.ID.GetGroup())
+	if resolver.Local.MayBeHidden(request.Range.ID) {
+		generation = cache.StaleGeneration
+	}
 	span, err := readReplica(request.Range)
 	if errors.Is(err, localstore.ErrWouldBlock) {
 		return nil

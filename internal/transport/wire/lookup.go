@@ -8,9 +8,9 @@ import "github.com/coralreel/coralreel/internal/core/visibility"
 //msgp:replace Status with:uint8
 //msgp:replace visibility.Record with:encodedRecord
 //msgp:ignore Freshness
-//msgp:vartuple TombstoneAnswer TombstoneAnswers
+//msgp:vartuple TombstoneAnswer TombstoneAnswers RelayedLookups
 
-// Freshness tells whether the sender of video bytes may have missed the video's deletion.
+// Freshness tells whether the sender of video bytes may have missed the video's deletion, or the record that hides it.
 type Freshness uint8
 
 const (
@@ -18,6 +18,9 @@ const (
 	FreshnessCurrent Freshness = iota + 1
 	// FreshnessStale means that no client may get the data before a lookup.
 	FreshnessStale
+	// FreshnessVisible is FreshnessCurrent from a candidate whose visibility record does not hide the video. Only a
+	// ShardResult has it, and only from format version 4.
+	FreshnessVisible
 )
 
 // GetFreshness returns FreshnessCurrent or FreshnessStale.
@@ -40,4 +43,11 @@ type TombstoneAnswers struct {
 	Answers        []TombstoneAnswer
 	DiskSequence   uint64 // As in Summary.
 	CallerSequence uint64 // As in SummarizeResponse.
+}
+
+// RelayedLookups answers RelayLookup.
+type RelayedLookups struct {
+	Statuses []Status
+	// Records has the highest accepted record of each video that has one.
+	Records []visibility.Record
 }

@@ -13,6 +13,110 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RelayedLookups) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Statuses)))
+	for za0001 := range z.Statuses {
+		o = msgp.AppendUint8(o, uint8(z.Statuses[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = (*encodedRecord)(&z.Records[za0002]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RelayedLookups) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Statuses")
+			return
+		}
+		if zb0002 > zb29168dflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Statuses) >= int(zb0002) {
+			z.Statuses = (z.Statuses)[:zb0002]
+		} else {
+			z.Statuses = make([]Status, zb0002)
+		}
+		for za0001 := range z.Statuses {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Statuses", za0001)
+					return
+				}
+				z.Statuses[za0001] = Status(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0004 > zb29168dflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Records) >= int(zb0004) {
+			z.Records = (z.Records)[:zb0004]
+		} else {
+			z.Records = make([]visibility.Record, zb0004)
+		}
+		for za0002 := range z.Records {
+			bts, err = (*encodedRecord)(&z.Records[za0002]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RelayedLookups) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Statuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Records {
+		s += (*encodedRecord)(&z.Records[za0002]).Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *TombstoneAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4

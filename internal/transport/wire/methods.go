@@ -59,5 +59,5 @@ const (
 
 	ReadTombstones Method[IDList, TombstoneAnswers] = 60
 	// RelayLookup makes the receiver ask a read quorum. It answers StatusDeleted, StatusOK, or StatusFailed without a quorum.
-	RelayLookup Method[IDList, StatusList] = 61
+	RelayLookup Method[IDList, RelayedLookups] = 61
 )

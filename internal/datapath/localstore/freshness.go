@@ -1,0 +1,61 @@
+package localstore
+
+import (
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// A holder sends the bytes of a hidden video too, because repair, demotion and moves need them, and would take a refusal
+// for a tombstone. It only marks them as stale, so that a gateway looks the video up.
+
+// HoldsCandidateSlot reports whether this node is the current or the previous holder of one of a group's candidate slots.
+// Both keep the group's visibility records up to date, so that a move costs reads no lookup.
+func HoldsCandidateSlot(view peer.View, group uint32) bool {
+	if !view.HasGroup(group) {
+		return false
+	}
+	for _, slot := range view.Groups[group].GetSlotsInRegion(view.Region)[:clustermap.CandidateCount] {
+		if slot.Node == view.Self || slot.Previous == view.Self {
+			return true
+		}
+	}
+	return false
+}
+
+// getFreshness must precede the read of a shard or a head that it describes.
+func (local *Store) getFreshness(id videoid.ID) wire.Freshness {
+	if local.AreRecordsCurrent == nil || !local.AreRecordsCurrent(id.GetGroup()) {
+		return wire.FreshnessStale
+	}
+	return local.assessVisibility(id)
+}
+
+// MayBeHidden reports whether a gateway needs a lookup before it serves this node's replica of the video.
+func (local *Store) MayBeHidden(id videoid.ID) bool {
+	needsCandidate := local.Network.GetView().AllowsFormat(visibility.FormatVersion)
+	freshness := local.assessVisibility(id)
+	return freshness == wire.FreshnessStale || needsCandidate && freshness != wire.FreshnessVisible
+}
+
+// assessVisibility returns wire.FreshnessCurrent if this node does not know whether the video is hidden.
+func (local *Store) assessVisibility(id videoid.ID) wire.Freshness {
+	view := local.Network.GetView()
+	hasRecords := local.Groups.hasVisibilityRecords(view, id.GetGroup()) // The round that makes it true adds records, so it is read first.
+	switch {
+	case local.getVisibility(id).IsHidden(): // Guards: ResponseCarriesRecord, HolderAnswersNoDeletion.
+		return wire.FreshnessStale
+	case view.AllowsFormat(visibility.FormatVersion) && hasRecords:
+		return wire.FreshnessVisible
+	}
+	return wire.FreshnessCurrent
+}
+
+func (local *Store) getVisibility(id videoid.ID) visibility.Record {
+	if local.GetVisibility == nil {
+		return visibility.Record{}
+	}
+	return local.GetVisibility(id)
+}
