@@ -51,6 +51,12 @@ func (chosen destination) isDurable(slots clustermap.SlotSet) bool {
 	return chosen.view.AreReplicasDurable(chosen.group, slots)
 }
 
+// needsSlowTarget reports whether the targets that are not slow are too few to acknowledge an upload.
+func (chosen destination) needsSlowTarget() bool {
+	slow := chosen.view.GetSlowSlots(chosen.group, chosen.targets)
+	return slow != 0 && !chosen.isDurable(chosen.targets&^slow)
+}
+
 // pingTargets returns those of slots whose holders do not answer, or none if the other targets suffice.
 func (chosen destination) pingTargets(ctx context.Context, slots clustermap.SlotSet) (failures peer.Failures) {
 	answered := chosen.targets &^ slots

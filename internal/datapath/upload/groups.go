@@ -19,6 +19,9 @@ const (
 	// group almost surely while one in twenty is usable.
 	cellSampleCount = 32
 	maxSampleCount  = 256
+	// maxSlowSampleCount samples may be rejected for their slow targets. With a fifth of the nodes slow, 1.5% of the uploads
+	// then still wait for one.
+	maxSlowSampleCount = 4
 	// fullNodeRetention is how long uploads avoid a node that had no room.
 	fullNodeRetention = 30 * time.Second
 )
@@ -86,7 +89,7 @@ func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.F
 
 // sampleGroup returns a group that is usable without the nodes of avoided and those that were full within maxFullAge,
 // or else the last group sampled. A group with a backlog of aborts is not usable. One that release 0.6.0 gave to a joining
-// node is the last choice, because that node counts as a failed machine.
+// node is the last choice, because that node counts as a failed machine. One that needs a slow target is sampled again.
 func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.Failures) (sampled destination) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
@@ -107,6 +110,9 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 		}
 		if sampled.targets != 0 && hasJoiningHolder(view.Map, sampled.group) {
 			fallback = sampled
+			sampled.targets = 0
+		}
+		if sampled.targets != 0 && sampleCount < maxSlowSampleCount && sampled.needsSlowTarget() {
 			sampled.targets = 0
 		}
 	}
