@@ -61,6 +61,14 @@ func (counter *counter) mergeLogLocked() {
 	counter.log = counter.log[:0]
 }
 
+// countEntries returns the number of videos with heat.
+func (counter *counter) countEntries() int {
+	counter.mutex.Lock()
+	defer counter.mutex.Unlock()
+	counter.mergeLogLocked()
+	return len(counter.entries)
+}
+
 // drainEntries passes each video's sum to visit, which must not call the counter, and then forgets it.
 func (counter *counter) drainEntries(visit func(*entry)) {
 	counter.mutex.Lock()

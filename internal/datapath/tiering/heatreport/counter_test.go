@@ -11,10 +11,13 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
-func newID(number uint64) videoid.ID {
-	var key [videoid.KeyBytes]byte
+func newKey(number uint64) (key [videoid.KeyBytes]byte) {
 	binary.BigEndian.PutUint64(key[8:], number)
-	return videoid.NewSigner(nil).Issue(videoid.Fields{Key: key, SizeBytes: 1})
+	return key
+}
+
+func newID(number uint64) videoid.ID {
+	return videoid.NewSigner(nil).Issue(videoid.Fields{Key: newKey(number), SizeBytes: 1})
 }
 
 func TestCounterSumsEachIntervalOnce(t *testing.T) {
