@@ -168,7 +168,7 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 
 // expireCallsLocked fails the calls that are past their deadline, and returns when to ping.
 func (target *outbound) expireCallsLocked(state *inspection) (pingAt instant) {
-	pingAt, roundTrip := never, target.peer.GetRoundTrip()
+	pingAt = never
 	for pending := range target.calls.visitCalls {
 		if !pending.timer.IsExpired(state.now, target.transferTime) {
 			if pending.timer.StartHandlerCheck(state.now) {
@@ -176,7 +176,7 @@ func (target *outbound) expireCallsLocked(state *inspection) (pingAt instant) {
 				state.unflushed[target.class] = target
 			}
 			state.nextCheckAt = min(state.nextCheckAt, pending.timer.GetNextCheck(target.transferTime))
-			pingAt = min(pingAt, health.GetPingDeadline(pending.dueAt, target.lastReceivedAt, roundTrip))
+			pingAt = min(pingAt, target.getPingDeadlineLocked(*pending))
 			continue
 		}
 		state.unflushed[target.class] = target

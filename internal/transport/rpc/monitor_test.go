@@ -52,6 +52,25 @@ func TestShortTimeoutsRevealSilentPeer(t *testing.T) {
 	})
 }
 
+func TestRequestsOfPeerDeferItsPingForLimitedTime(t *testing.T) {
+	const dueAt = time.Second
+	known := newTestCluster(t).startTransport("client", Options{}).getPeer("server")
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	open := newOutbound(known, ClassInteractive, 0)
+	open.calls.addCall(call{dueAt: dueAt, timer: health.StartCallTimer(time.Minute, 0, 0)})
+	for _, testCase := range []struct {
+		calledAt    instant
+		expectsPing bool
+	}{{0, true}, {dueAt + 100*time.Millisecond, false}, {dueAt + time.Second, true}} {
+		known.calledAt.Store(int64(testCase.calledAt))
+		state := inspection{now: max(dueAt+100*time.Millisecond, testCase.calledAt), nextCheckAt: never}
+		if pingAt := open.expireCallsLocked(&state); (pingAt <= state.now) != testCase.expectsPing {
+			t.Errorf("%+v: pingAt=%v now=%v", testCase, pingAt, state.now)
+		}
+	}
+}
+
 func TestPersistentPeerIsReconnectedAfterRestart(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
