@@ -53,7 +53,7 @@ type batch struct {
 }
 
 // batchSet has the shard reads of one loop's small rebuilds. Those in its own region take no round trip between
-// regions, so at a high rate they wait longer than the remote ones. Hedges leave at the end of their turn.
+// regions, so in a busy period they wait longer than the remote ones. Hedges leave at the end of their turn.
 type batchSet struct {
 	local, remote, hedges   batch
 	interval, localInterval time.Duration
@@ -199,7 +199,8 @@ func (fetch *Fetch) OpenBatch() (localDelay, remoteDelay time.Duration) {
 	if !next.remote.isOpen {
 		sendAt := next.remote.sendAt + next.interval
 		if sendAt <= now { // An interval has passed without a rebuild.
-			sendAt = now + next.startPeriod(fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup()))
+			localLink := fetch.GetLink(fetch.Self)
+			sendAt = now + next.startPeriod(fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup()), localLink.PredictLatency(0)-localLink.RoundTrip)
 		}
 		next.remote.scheduleBatch(fetch.loop, sendAt)
 	}
@@ -211,13 +212,14 @@ func (fetch *Fetch) OpenBatch() (localDelay, remoteDelay time.Duration) {
 	return max(local.sendAt-now, 0), max(next.remote.sendAt-now, 0)
 }
 
-// startPeriod sets the intervals, and returns the wait of the first batch.
-func (batches *batchSet) startPeriod(roundTrip time.Duration) time.Duration {
+// startPeriod sets the intervals, and returns the wait of the first batch. localReadTime is that of a shard in this region.
+// Reads from slow disks wait longer only at a high rate, because their responses report the start of an overload.
+func (batches *batchSet) startPeriod(roundTrip, localReadTime time.Duration) time.Duration {
 	rebuildCount := batches.rebuildCount
 	batches.rebuildCount = 0
 	batches.interval = computeBatchInterval(roundTrip, rebuildCount)
 	batches.localInterval = 0
-	if rebuildCount >= fullRebuildCount/2 {
+	if rebuildCount >= fullRebuildCount/2 || rebuildCount >= minBusyRebuildCount && 4*localReadTime < roundTrip {
 		batches.localInterval = min(maxIntervalDivisor*batches.interval, time.Duration(localIntervalShare*float64(roundTrip)))
 	}
 	if rebuildCount < minBusyRebuildCount {

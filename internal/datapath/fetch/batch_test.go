@@ -110,6 +110,20 @@ func TestLocalReadsOfBusyPeriodShareOneMessageIfRebuildsCrossRegions(t *testing.
 	}
 }
 
+func TestLocalReadsOfSlowDisksWaitLongerOnlyAtHighRates(t *testing.T) {
+	const roundTrip, fastReadTime, slowReadTime = 80 * time.Millisecond, time.Millisecond, 30 * time.Millisecond
+	for _, testCase := range []struct {
+		rebuildCount  int
+		localReadTime time.Duration
+		expectsWait   bool
+	}{{2, fastReadTime, false}, {3, fastReadTime, true}, {23, slowReadTime, false}, {24, slowReadTime, true}} {
+		batches := batchSet{rebuildCount: testCase.rebuildCount}
+		if batches.startPeriod(roundTrip, testCase.localReadTime); (batches.localInterval > 0) != testCase.expectsWait {
+			t.Errorf("%+v: localInterval=%v", testCase, batches.localInterval)
+		}
+	}
+}
+
 func TestHedgesOfOneTurnShareOneMessageAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, 3, 3)}
