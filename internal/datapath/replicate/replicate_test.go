@@ -97,6 +97,7 @@ type testPeer time.Duration
 func (testPeer) GetHealth() health.State            { return health.Responsive }
 func (testPeer) GetRoundTrip() time.Duration        { return 0 }
 func (testPeer) GetSendIdleDuration() time.Duration { return 0 }
+func (testPeer) GetCallIdleDuration() time.Duration { return 0 }
 
 func (testPeer) GetSilenceDuration() time.Duration { return 0 }
 

@@ -71,6 +71,7 @@ type peerState struct {
 	isMonitored bool
 	calls       []*call
 	connections [2]connection // By rpc.Class.
+	calledAt    time.Time     // The arrival of the peer's latest request.
 }
 
 // connection measures the time during which a large message is under way on a limited link.
@@ -238,6 +239,12 @@ func (state *peerState) GetSendIdleDuration() time.Duration {
 	return 0
 }
 
+func (state *peerState) GetCallIdleDuration() time.Duration {
+	state.process.cluster.mutex.Lock()
+	defer state.process.cluster.mutex.Unlock()
+	return time.Since(state.calledAt)
+}
+
 func (state *peerState) IsConnected() bool { return true }
 
 func (state *peerState) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
@@ -311,7 +318,7 @@ func (process *process) exchange(server *process, started *call, request rpc.Req
 	if server == nil || !cluster.transmit(process, server, started, vector.GetSizeBytes()) {
 		return rpc.Response{}, false
 	}
-	cluster.withLock(func() { started.handlerStartedAt = time.Now() })
+	cluster.withLock(func() { started.handlerStartedAt, server.getPeerLocked(process.node).calledAt = time.Now(), time.Now() })
 	if err := cluster.intercept(step{process: server, caller: process, method: request.Method, requestBytes: vector.GetSizeBytes()}); err != nil {
 		return rpc.Response{Err: err}, true
 	}

@@ -132,14 +132,18 @@ func TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip(t *testing.T) {
 // startPings makes every node ping each of targets every 10 ms, for the next second.
 func (cluster *cluster) startPings(targets []*node) {
 	for _, source := range cluster.listNodes() {
-		view := cluster.getProcess(source).dataPath.Network.GetView()
 		for _, target := range targets {
-			for delay := time.Duration(0); delay < time.Second; delay += 10 * time.Millisecond {
-				time.AfterFunc(delay, func() {
-					_, _ = peer.Call(cluster.ctx, view, target.index, wire.Ping, &wire.PingRequest{}, peer.Options{Timeout: time.Second})
-				})
-			}
+			cluster.startPingsFrom(source, target, time.Second)
 		}
+	}
+}
+
+func (cluster *cluster) startPingsFrom(source, target *node, duration time.Duration) {
+	view := cluster.getProcess(source).dataPath.Network.GetView()
+	for delay := time.Duration(0); delay < duration; delay += 10 * time.Millisecond {
+		time.AfterFunc(delay, func() {
+			_, _ = peer.Call(cluster.ctx, view, target.index, wire.Ping, &wire.PingRequest{}, peer.Options{Timeout: time.Second})
+		})
 	}
 }
 

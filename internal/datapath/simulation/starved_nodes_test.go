@@ -93,6 +93,62 @@ func TestColdReadsMeetTheirLimitWithStarvedNodes(t *testing.T) {
 	})
 }
 
+// A third of the groups have two slow targets, of which an upload needs one.
+func TestUploadsAvoidGroupsThatNeedASlowTarget(t *testing.T) {
+	t.Parallel()
+	const uploadCount, maxLateCount, slowDelay = 100, 12, 300 * time.Millisecond
+	settings := getWideStripeSettings()
+	settings.machinesPerRegion, settings.groupCount = 10, 64
+	runSimulation(t, settings, func(cluster *cluster) {
+		cluster.waitUntilReady()
+		gateway, lateCount := cluster.listRegionNodes(0)[2], 0
+		var slowNodes []*node
+		for region := range clustermap.RegionCount {
+			slowNodes = append(slowNodes, cluster.listRegionNodes(region)[:2]...)
+		}
+		cluster.delaySteps(slowDelay, func(current step) bool { return isRequest(current, wire.WriteReplica, slowNodes...) })
+		for _, slow := range slowNodes {
+			cluster.getProcess(gateway).dataPath.Network.GetView().RecordFailedRead(slow.index)
+		}
+		var uploads sync.WaitGroup
+		for contentSeed := range uint64(uploadCount) {
+			uploads.Go(func() {
+				startedAt := time.Now()
+				if _, err := cluster.uploadVideo(gateway, contentSeed, kilobyteVideoBytes); err != nil {
+					t.Error(err)
+				}
+				if time.Since(startedAt) > slowDelay {
+					cluster.withLock(func() { lateCount++ })
+				}
+			})
+		}
+		uploads.Wait()
+		if t.Logf("lateCount=%d", lateCount); lateCount > maxLateCount {
+			t.Errorf("lateCount=%d of uploadCount=%d waited for a slow target, expected at most %d", lateCount, uploadCount, maxLateCount)
+		}
+	})
+}
+
+// The watcher has just read across regions, so it watches both links. One of them carries requests.
+func TestRequestsFromARegionReplaceThePingsOfItsLink(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		watcher, caller := cluster.getHolder(0), cluster.listRegionNodes(1)[0]
+		cluster.waitUntilReady()
+		cluster.getProcess(watcher).dataPath.Network.GetView().RecordLatency(caller.index, 0, crossRegionRoundTrip)
+		isWatch := func(current step) bool { return isRequest(current, wire.Ping) && current.caller.node == watcher }
+		cluster.startPingsFrom(caller, watcher, 5*time.Second)
+		time.Sleep(time.Second)
+		var pingCounts [clustermap.RegionCount]int
+		for _, ping := range cluster.recordSteps(isWatch, func() { time.Sleep(4 * time.Second) }) {
+			pingCounts[ping.node.region]++
+		}
+		if pingCounts[1] != 0 || pingCounts[2] == 0 {
+			t.Errorf("pingCounts=%v by region, expected none to region 1 and some to region 2", pingCounts)
+		}
+	})
+}
+
 // The owner has been slow for both other candidates. It adopts their choice, so a gateway that still asks it gets the same resolver.
 func TestSlowOwnerDelaysNoReadAndCausesNoSecondRebuild(t *testing.T) {
 	t.Parallel()

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// watchInterval is the time without a response from a region after which one of its nodes is pinged.
+	// watchInterval separates the checks of a link. One without a recent message from that region pings one of its nodes.
 	watchInterval = 400 * time.Millisecond
 	// watchDuration is how long after its latest read between regions a node watches the links.
 	watchDuration = time.Minute
@@ -50,7 +50,7 @@ func (network *Network) watchRegion(ctx context.Context, region int) {
 		peerCount := len(peers)
 		peers = slices.DeleteFunc(peers, func(node clustermap.NodeIndex) bool { return !view.IsResponsive(node) })
 		unresponsiveCount := peerCount - len(peers)
-		if len(peers) > 0 && (unresponsiveCount > previousUnresponsiveCount || !view.checkLink(ctx, peers[rand.N(len(peers))])) {
+		if len(peers) > 0 && (unresponsiveCount > previousUnresponsiveCount || !view.checkLink(ctx, peers)) {
 			for _, node := range peers {
 				Start(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout}, func(*wire.PingResponse, error) {})
 			}
@@ -81,13 +81,17 @@ func (view View) isReadingAcrossRegions() bool {
 	return false
 }
 
-// checkLink reports false if reads need the link to node, and neither they nor a ping get an answer.
-func (view View) checkLink(ctx context.Context, node clustermap.NodeIndex) bool {
+// checkLink reports false if reads need the link to the region of peers, no message has just arrived on it, and a ping gets no
+// answer. A request counts too, because a holder gets many from a busy region, and TCP stops them if either direction is cut.
+func (view View) checkLink(ctx context.Context, peers []clustermap.NodeIndex) bool {
+	node := peers[rand.N(len(peers))]
 	link := view.GetLink(node)
-	if !view.isReadingAcrossRegions() || time.Since(link.GetLastReadTime()) < link.GetLatencyLimit(0) {
+	limit := link.GetLatencyLimit(0)
+	hasJustCalled := func(caller clustermap.NodeIndex) bool { return view.getPeer(caller).GetCallIdleDuration() < limit }
+	if !view.isReadingAcrossRegions() || time.Since(link.GetLastReadTime()) < limit || slices.ContainsFunc(peers, hasJustCalled) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, link.GetLatencyLimit(0))
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	_, err := Call(ctx, view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout})
 	return err == nil

@@ -102,6 +102,11 @@ func (peer *peer) GetSendIdleDuration() time.Duration {
 	return peer.transport.readClock() - instant(peer.sendProgressAt.Load())
 }
 
+// GetCallIdleDuration implements Peer.
+func (peer *peer) GetCallIdleDuration() time.Duration {
+	return peer.transport.readClock() - instant(peer.calledAt.Load())
+}
+
 // GetRoundTrip implements Peer.
 func (peer *peer) GetRoundTrip() time.Duration { return time.Duration(peer.roundTrip.Load()) }
 

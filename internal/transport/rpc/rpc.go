@@ -176,6 +176,8 @@ type Peer interface {
 	GetBulkSilenceDuration() time.Duration
 	// GetSendIdleDuration returns the time since the peer last reported that a large request is arriving.
 	GetSendIdleDuration() time.Duration
+	// GetCallIdleDuration returns the time since a request of the peer last arrived.
+	GetCallIdleDuration() time.Duration
 	// IsConnected reports whether the peer has answered on a connection that is still open.
 	IsConnected() bool
 }
