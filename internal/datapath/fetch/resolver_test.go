@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -160,13 +161,12 @@ func TestOneStaleHolderMakesRebuildStale(t *testing.T) {
 }
 
 func TestRebuildIsStaleUnlessASourceHasTheVisibilityRecord(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		sizeBytes, chunkCount int
-	}{"shards": {smallVideoBytes, 1}, "manifest": {1 << 20, 0}, "head": {4 << 20, 1}} {
-		fake := newFakeDriver(t, createVideo(t, testWidth, testCase.sizeBytes))
+	video := createVideoWithHeads(t, head.Layout{})
+	for name, chunkRange := range map[string]wire.ChunkRange{"shards": {First: 2, Count: 1}, "manifest": {}, "head": {Count: 1}} {
+		fake := newFakeDriver(t, video)
 		fake.changeAllNodes(func(changed *fakeNode) { changed.lacksRecord = true })
 		for _, expected := range []cache.Generation{cache.StaleGeneration, testGeneration} {
-			if answer := fake.runFetch(fake.createRebuildGoal(0, testCase.chunkCount)); answer.Err != nil || answer.Span.Generation != expected {
+			if answer := fake.runFetch(fake.createRebuildGoal(chunkRange.First, chunkRange.Count)); answer.Err != nil || answer.Span.Generation != expected {
 				t.Errorf("%s: generation=%d expected=%d err=%v", name, answer.Span.Generation, expected, answer.Err)
 			}
 			fake.getHolder(0).lacksRecord = false
