@@ -24,6 +24,8 @@ var (
 	ErrNotFound = errors.New("video not found")
 	// ErrDeleted means that the video was deleted.
 	ErrDeleted = errors.New("video is deleted")
+	// ErrBlocked means that the video is blocked.
+	ErrBlocked = errors.New("video is blocked")
 	// ErrUnauthorized means that the token is missing, wrong or insufficient.
 	ErrUnauthorized = errors.New("unauthorized")
 	// ErrTooLarge means that an upload exceeds the cluster's upload.max_bytes.
@@ -81,6 +83,8 @@ func (e *StatusError) Is(target error) bool {
 		return target == ErrNotFound
 	case http.StatusGone:
 		return target == ErrDeleted
+	case http.StatusUnavailableForLegalReasons:
+		return target == ErrBlocked
 	case http.StatusRequestEntityTooLarge:
 		return target == ErrTooLarge
 	}

@@ -203,6 +203,7 @@ paths:
             Coralreel-Verification: {required: true, schema: {type: string, enum: [device]}}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: "The video is deleted, and can still be restored", content: *problem}
         "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -426,6 +427,7 @@ paths:
         "204": {description: No delete was acknowledged}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: "The video is deleted, and can still be restored", content: *problem}
         "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -562,6 +564,22 @@ paths:
       summary: Show the placement, and each region's heat and decision
       responses:
         "200": {description: The explanation, content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/videos/{id}/content:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    get:
+      operationId: getContent
+      tags: [admin]
+      servers: *admin
+      summary: Read a whole video, also if it is blocked or within delete.retention
+      responses:
+        "200":
+          description: The video. A failure after the header closes the connection short of Content-Length
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}

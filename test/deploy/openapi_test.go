@@ -253,7 +253,7 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	checker.call("promoteVideos", http.StatusOK, apiCall{body: fmt.Sprintf(`{"ids":[%q],"regions":["east"],"duration":"1h"}`, id)})
 	checker.call("promoteVideos", http.StatusBadRequest, apiCall{body: `{"ids":[]}`})
 	for _, operationID := range []string{
-		"listVideos", "getPlacement", "explainVideo", "getErasure", "describeNode", "getStatus", "getClusterMetrics", "getNodeMetrics", "getMap", "getControllers",
+		"listVideos", "getPlacement", "explainVideo", "getErasure", "getContent", "describeNode", "getStatus", "getClusterMetrics", "getNodeMetrics", "getMap", "getControllers",
 		"confirmCopies",
 	} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})

@@ -61,6 +61,7 @@ func NewHandler(options Options) http.Handler {
 	protected.HandleFunc("PUT /v1/tombstones/{id}", server.serveTombstoneImport)
 	protected.HandleFunc("PUT /v1/videos/{id}", requireWholeBody(server.serveImport))
 	protected.HandleFunc("GET /v1/videos/{id}/placement", server.handleVideo(server.getPlacement))
+	protected.HandleFunc("GET /v1/videos/{id}/content", server.serveContent)
 	protected.HandleFunc("GET /v1/videos/{id}/erasure", server.serveErasure)
 	protected.HandleFunc("GET /v1/videos/{id}/explanation", server.handleVideo(server.explainVideo))
 	protected.HandleFunc("POST /v1/videos/{id}/demote", server.serveDemotion)

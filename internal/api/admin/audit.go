@@ -12,11 +12,13 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-// auditActions names the changes and the listing of videos, whose IDs are credentials. Its keys are the patterns of
+// auditActions names the changes, the read that ignores a block, and the listing of videos, whose IDs are credentials.
+// Its keys are the patterns of
 // routes or, under /v1/cluster/, methods and paths.
 // Any other request that is not a read has the action "unknown", so a new route cannot escape the log.
 var auditActions = map[string]string{
 	"GET /v1/videos":              "list",
+	"GET /v1/videos/{id}/content": "read_content",
 	"PUT /v1/tombstones/{id}":     "delete",
 	"PUT /v1/videos/{id}":         "import",
 	"POST /v1/videos/{id}/demote": "demote",

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -36,27 +37,35 @@ const (
 // handleVideo authenticates the ID in the path, and maps the outcome of action to a response.
 func (server server) handleVideo(action func(context.Context, videoid.ID) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
-		if err != nil {
-			httputil.WriteProblem(writer, http.StatusNotFound, err.Error())
+		id, isValid := server.authenticateVideo(writer, request)
+		if !isValid {
 			return
 		}
-		body, err := any(nil), server.Node.CheckNotDeleted(id)
-		if err == nil {
-			err = server.checkGroup(id)
-		}
-		if err == nil {
-			body, err = action(request.Context(), id)
-		}
-		switch {
-		case errors.Is(err, videoid.ErrDeleted):
-			httputil.WriteProblem(writer, http.StatusGone, err.Error())
-		case err != nil:
-			httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
-		default:
+		if body, err := action(request.Context(), id); err != nil {
+			writeVideoProblem(writer, err)
+		} else {
 			writeJSON(writer, body)
 		}
 	}
+}
+
+// authenticateVideo returns the ID in the path, unless it is known to be deleted. It writes the response if it returns false.
+func (server server) authenticateVideo(writer http.ResponseWriter, request *http.Request) (id videoid.ID, isValid bool) {
+	id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
+	if err != nil {
+		httputil.WriteProblem(writer, http.StatusNotFound, err.Error())
+	} else if err = cmp.Or(server.Node.CheckNotDeleted(id), server.checkGroup(id)); err != nil {
+		writeVideoProblem(writer, err)
+	}
+	return id, err == nil
+}
+
+func writeVideoProblem(writer http.ResponseWriter, err error) {
+	statusCode := http.StatusServiceUnavailable
+	if errors.Is(err, videoid.ErrDeleted) {
+		statusCode = http.StatusGone
+	}
+	httputil.WriteProblem(writer, statusCode, err.Error())
 }
 
 // checkGroup fails if this node's map is behind, or if id comes from a larger cluster with the same key.

@@ -1,10 +1,15 @@
 package deletion
 
 import (
+	"encoding/binary"
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/core/visibility"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -27,6 +32,49 @@ func TestFloodBeyondLogCapacityEnds(t *testing.T) {
 		if cursor := log.getEnd(); len(log.addIDs(inFlight[0].IDs, inFlight[0].HopCounts)) > 0 {
 			announcement, _ := log.buildAnnouncement(cursor, maxBatchSize)
 			inFlight = append(inFlight, announcement)
+		}
+	}
+}
+
+func TestLogKeepsRecordsApartFromDeletions(t *testing.T) {
+	id, _ := videotest.GenerateVideo(1, 0, 1)
+	deletedID, _ := videotest.GenerateVideo(2, 0, 1)
+	blocked := visibility.Value{IsBlocked: true}
+	first, second := visibility.NewProposal(id, 1, blocked), visibility.NewProposal(id, 3, blocked)
+	log := newDeletionLog(freshness.NewTracker())
+	log.addIDs([]videoid.ID{deletedID}, []byte{7})
+	log.addRecords([]visibility.Record{
+		first, first, visibility.NewProposal(id, 2, visibility.Value{}), second, visibility.NewProposal(id, 4, blocked),
+	}, []byte{0, 0, 0, 4, maxHopCount})
+	actual, end := log.buildAnnouncement(log.start, maxBatchSize)
+	expected := wire.Announcement{
+		IDs: []videoid.ID{deletedID}, HopCounts: []byte{8}, Hidden: []visibility.Record{first, second}, HiddenHopCounts: []byte{1, 5},
+	}
+	if !reflect.DeepEqual(actual, expected) || end-log.start != uint64(countEntries(&expected)) || log.containsID(id) {
+		t.Errorf("actual=%+v expected=%+v entryCount=%d isDeleted=%t", actual, expected, end-log.start, log.containsID(id))
+	}
+}
+
+func TestTableKeepsARecordWhileTheLogHasIt(t *testing.T) {
+	tracker := freshness.NewTracker()
+	log := newDeletionLog(tracker)
+	id, _ := videotest.GenerateVideo(1, 0, 1)
+	record := visibility.NewProposal(id, 1, visibility.Value{IsBlocked: true})
+	log.addRecords([]visibility.Record{record}, nil)
+	tracker.UpdateState(func(state *freshness.State) { state.MergeRecord(record) })
+	now := time.Now()
+	var otherID videoid.ID
+	for _, otherCount := range []int{logCapacity - 1, 1} {
+		for range otherCount {
+			binary.BigEndian.PutUint64(otherID[:], log.getEnd())
+			log.addIDs([]videoid.ID{otherID}, nil)
+		}
+		for range 2 { // Two rotations remove each record that is not pinned.
+			now = now.Add(time.Hour)
+			tracker.UpdateState(func(state *freshness.State) { state.Advance(now, 0) })
+		}
+		if isLogged := otherCount > 1; log.containsRecord(record) != isLogged || tracker.IsHidden(id) != isLogged {
+			t.Errorf("isLogged=%t isHidden=%t, expected %t", log.containsRecord(record), tracker.IsHidden(id), isLogged)
 		}
 	}
 }

@@ -70,6 +70,8 @@ func (b *objectBackend) convertError(err error) error {
 		return newRequestError("%v", err)
 	case errors.Is(err, extents.ErrBusy):
 		return s3err.GetAPIError(s3err.ErrSlowDown)
+	case errors.Is(err, client.ErrBlocked):
+		return newError(http.StatusUnavailableForLegalReasons, "UnavailableForLegalReasons", "The object's content is blocked.")
 	case errors.Is(err, client.ErrTooLarge):
 		return newError(http.StatusBadRequest, "EntityTooLarge",
 			"The gateway's extent_bytes exceeds the cluster's upload.max_bytes. Lower it, or upload smaller parts.")
