@@ -762,6 +762,12 @@ paths:
                 accept_data_loss: {type: boolean, description: Skips the proof that every video is readable without the removed nodes}
                 grow: {type: boolean}
                 hold: {type: boolean, description: The added nodes get no slots until they and earlier held nodes can form a cell}
+                rebalance:
+                  type: object
+                  description: Moves whole groups from the fullest cells to the emptiest ones. It cannot be combined with another change
+                  properties:
+                    donors: {type: integer, minimum: 1, default: 16, description: The most cells that fill one receiver}
+                    cancel: {type: boolean, description: "Ends the rebalance in progress. Groups that have arrived stay, and the others return"}
                 min_group_count: {type: integer, minimum: 0, maximum: 65536, description: "Adds groups that take no uploads, as an import does"}
                 is_demotion_paused: {type: boolean}
                 settings:
@@ -1081,6 +1087,7 @@ components:
         storage_ratio: {type: number, description: "Bytes allocated to records, unreclaimed ones included, per byte of video. It leaves out the index"}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
+        rebalance: {$ref: "#/components/schemas/Rebalance"}
         stop_sets:
           type: array
           description: Disjoint sets of machines. Without any one set, no video is at risk and the controllers have a quorum
@@ -1197,6 +1204,27 @@ components:
               settings: {$ref: "#/components/schemas/SettingsSummary"}
               silent_nodes: *names
               mass_failure_regions: *names
+              rebalance_wait_reason: {type: string, description: What the first exchange waits for. Only the leader sets it}
+    Rebalance:
+      type: object
+      description: The rest of a rebalance. It is absent if there is none. All sizes are estimates
+      required: [exchanges, size_bytes, node_bytes]
+      properties:
+        size_bytes: *count
+        node_bytes: {type: integer, format: int64, description: "The sum, over the exchanges, of what a node of the smaller cell sends or receives"}
+        exchanges:
+          type: array
+          description: Only the first can have started
+          items:
+            type: object
+            properties:
+              donor: *count
+              receiver: *count
+              phase: {type: string, enum: [queued, merged, moving]}
+              is_canceled: {type: boolean}
+              group_count: *count
+              size_bytes: *count
+              remaining_slot_count: {type: integer, description: "The slots that have yet to arrive, or to return after a cancellation"}
     Map:
       type: object
       required: [cluster_id, epoch, regions, stripe_width, nodes]
@@ -1213,6 +1241,7 @@ components:
         format_version: *count
         group_count: *count
         cell_count: *count
+        rebalance: {$ref: "#/components/schemas/Rebalance"}
         move_count: *count
         is_demotion_paused: {type: boolean}
         nodes:
@@ -1231,6 +1260,8 @@ components:
         move_count: *count
         deferred_move_count: *count
         added_group_count: *count
+        new_cell_count: {type: integer, description: "The cells that get their first groups, at once or when their nodes join"}
+        rebalance: {$ref: "#/components/schemas/Rebalance"}
         moved_share: {type: number}
         hold:
           type: object

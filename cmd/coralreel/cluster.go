@@ -32,7 +32,7 @@ That command fails if the map has changed in between. --yes does both steps.`
 	command.AddCommand(
 		flags.newShowCommand(), flags.newAddCommand(), flags.newRebuildRegionCommand(), flags.newRecoverCommand(), flags.newSetURLsCommand(),
 		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(), flags.newSetCommand(), flags.newUnsetCommand(), flags.newSettingsCommand(),
-		flags.newSetAddressCommand(), flags.newSetWeightCommand(),
+		flags.newSetAddressCommand(), flags.newSetWeightCommand(), flags.newRebalanceCommand(),
 		flags.newAddControllerCommand(), flags.newMoveControllerCommand(), flags.newRemoveControllerCommand(),
 		flags.newChangeCommand(&cobra.Command{
 			Use: "drain NODE...", Short: "Move all slots off nodes, which serve until they are empty", Args: cobra.MinimumNArgs(1),

@@ -64,6 +64,9 @@ func (flags *clusterFlags) newRemovalCommand(command *cobra.Command,
 }
 
 func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) string {
+	if request.Rebalance != nil {
+		return describeRebalancePlan(*request.Rebalance, plan)
+	}
 	if plan.NextEpoch == plan.Epoch {
 		return fmt.Sprintf("Nothing to change at epoch %d.\n", plan.Epoch)
 	}
@@ -93,6 +96,9 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		100*plan.MovedShare)
 	if plan.AddedGroupCount > 0 {
 		fmt.Fprintf(&text, "  %d placement groups are added.\n", plan.AddedGroupCount)
+	}
+	if plan.NewCellCount > 0 {
+		text.WriteString("  A new cell attracts the new videos and their reads. Once it has joined, 'coralreel cluster rebalance' gives it old ones instead.\n")
 	}
 	printHoldChoice(&text, request, plan)
 	for _, cell := range slices.Sorted(maps.Keys(plan.MergedCells)) {

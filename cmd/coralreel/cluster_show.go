@@ -57,6 +57,9 @@ func printOverview(output io.Writer, overview membership.Overview, status member
 	if len(overview.GroupWidths) > 1 {
 		fmt.Fprintf(output, "Older videos keep their widths: %v.\n", overview.GroupWidths[:len(overview.GroupWidths)-1])
 	}
+	if overview.Rebalance != nil {
+		fmt.Fprintf(output, "Rebalance: %s.\n", formatRebalance(overview.Rebalance, status))
+	}
 	if !status.HasQuorum {
 		fmt.Fprintln(output, "The controllers have no working quorum: membership changes wait; reads, uploads and deletes do not.")
 	}

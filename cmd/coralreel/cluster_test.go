@@ -14,19 +14,26 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
+// runRootCommand returns both output streams together.
+func runRootCommand(t *testing.T, arguments ...string) (exitCode int, text string) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(arguments)
+	exitCode = executeCommand(t.Context(), root)
+	return exitCode, output.String()
+}
+
 func TestClusterCommandPlansThenApplies(t *testing.T) {
 	cluster := controltest.Start(t)
 	run := func(expectedExitCode int, expectedText string, arguments ...string) string {
 		t.Helper()
-		var output bytes.Buffer
-		root := newRootCommand()
-		root.SetOut(&output)
-		root.SetErr(&output)
-		root.SetArgs(arguments)
-		if exitCode := executeCommand(t.Context(), root); exitCode != expectedExitCode || !strings.Contains(output.String(), expectedText) {
-			t.Fatalf("arguments=%q: exitCode=%d, expectedText=%q, output:\n%s", arguments, exitCode, expectedText, &output)
+		exitCode, output := runRootCommand(t, arguments...)
+		if exitCode != expectedExitCode || !strings.Contains(output, expectedText) {
+			t.Fatalf("arguments=%q: exitCode=%d, expectedText=%q, output:\n%s", arguments, exitCode, expectedText, output)
 		}
-		return output.String()
+		return output
 	}
 	withTarget := func(arguments ...string) []string {
 		return append(append([]string{"cluster"}, arguments...), "--admin-endpoint", cluster.Nodes["east-0"].AdminURL)

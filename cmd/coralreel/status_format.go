@@ -47,6 +47,9 @@ func formatStatus(current admin.Status) string {
 	printProgress(table, current.Totals, current.IsDemotionPaused)
 	fmt.Fprintf(table, "Slot moves\t%s in progress; %s records handed off\n", formatInteger(current.MovingSlots),
 		formatInteger(current.Totals.HandedOffRecords))
+	if current.Rebalance != nil {
+		fmt.Fprintf(table, "Rebalance\t%s\n", formatRebalance(current.Rebalance, current.ControlPlane))
+	}
 	fmt.Fprintf(table, "Versions\t%s\n", formatVersions(current.Nodes))
 	fmt.Fprintf(table, "Controllers\t%s\n", formatControlPlane(current))
 	table.Flush()
@@ -121,7 +124,7 @@ func printHealth(table io.Writer, health status.Health) {
 func printProgress(table io.Writer, report status.Report, isDemotionPaused bool) {
 	remaining := ""
 	if report.RepairRemainingSeconds > 0 {
-		remaining = "; done in about " + strings.TrimSpace(humanize.RelTime(time.Unix(0, 0), time.Unix(report.RepairRemainingSeconds, 0), "", ""))
+		remaining = "; done in about " + formatSeconds(report.RepairRemainingSeconds)
 	}
 	fmt.Fprintf(table, "Repair\t%s records queued, %s repaired; %s groups catching up%s\n",
 		formatInteger(report.RepairQueue), formatInteger(report.RepairedRecords), formatInteger(report.UnreadyGroups), remaining)
@@ -179,6 +182,10 @@ func formatUsage(usedBytes, availableBytes int64) string {
 }
 
 func formatSize(sizeBytes int64) string { return humanize.Bytes(uint64(sizeBytes)) }
+
+func formatSeconds(seconds int64) string {
+	return strings.TrimSpace(humanize.RelTime(time.Unix(0, 0), time.Unix(seconds, 0), "", ""))
+}
 
 func formatInteger[Integer int | int64](count Integer) string { return humanize.Comma(int64(count)) }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
-// Cell is the space of one cell's reachable nodes.
+// Cell is the space of one cell's reachable nodes. The two sides of an exchange count as separate cells.
 type Cell struct {
 	Index          int `json:"index"`
 	Nodes          int `json:"nodes"`
@@ -22,16 +22,16 @@ func summarizeCells(clusterMap *clustermap.Map, members []clustermap.NodeIndex, 
 	cells := make([]Cell, clusterMap.GetCellCount())
 	sums := make([][clustermap.RegionCount]Report, len(cells))
 	for _, member := range members {
-		node := clusterMap.Nodes[member]
-		cells[node.Cell].Nodes++
+		cell := clusterMap.GetNodeSide(member)
+		cells[cell].Nodes++
 		if report, isReachable := reports[member]; isReachable {
-			cells[node.Cell].ReachableNodes++
-			sums[node.Cell][node.Region].add(report.Report)
+			cells[cell].ReachableNodes++
+			sums[cell][clusterMap.Nodes[member].Region].add(report.Report)
 		}
 	}
 	totalWeight := 0.0
-	for _, group := range clusterMap.Groups {
-		cells[group.Cell].UploadShare += float64(group.UploadWeight)
+	for index, group := range clusterMap.Groups {
+		cells[clusterMap.GetGroupSide(uint32(index))].UploadShare += float64(group.UploadWeight)
 		totalWeight += float64(group.UploadWeight)
 	}
 	for index := range cells {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -65,6 +66,8 @@ type Cluster struct {
 	Cells   []Cell   `json:"cells"`
 	Nodes   []Node   `json:"nodes"`
 	Links   []Link   `json:"links,omitempty"`
+	// Rebalance is nil unless one is in progress.
+	Rebalance *protocol.Rebalance `json:"rebalance,omitempty"`
 	// SetControlPlane sets ControlPlane and StopSets, because CollectStatus asks only nodes.
 	ControlPlane membership.ControllerStatus `json:"control_plane"`
 	// StopSets are disjoint, and any one of them can stop now.
@@ -146,7 +149,7 @@ func summarizeSurvey(surveyed survey) Cluster {
 	cluster.markWriteCriticalNodes(view.Map, members, findWriteCriticalMachines(view.Map, reports, healths))
 	cluster.markUnrestartableNodes()
 	cluster.machinePartition = partitionMachines(view.Map)
-	cluster.Cells = summarizeCells(view.Map, members, reports)
+	cluster.Cells, cluster.Rebalance = summarizeCells(view.Map, members, reports), protocol.DescribeRebalance(view.Map)
 	cluster.StorageRatio = computeStorageRatio(cluster.Totals)
 	cluster.DaysUntilFull = computeDaysUntilFull(view.Map, reports)
 	cluster.RecommendedStripeWidth = placement.RecommendWidth(view.Map)
@@ -188,7 +191,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.DescribeState(),
 			IsReachable: isReachable, IsSafeToStop: isSafeToStop(node.Machine), Report: report.Report,
 			IsSlow: isSlow[member], IsUncommitted: report.IsUncommitted,
-			Cell: node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
+			Cell: clusterMap.GetNodeSide(member), Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
 			NewestFormatVersion: report.NewestFormatVersion,
 		})
 	}

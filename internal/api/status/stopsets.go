@@ -11,6 +11,8 @@ import (
 // of at most one machine, and that machine's own verdict, Node.IsSafeToStop, applies to it. The target layouts have one
 // machine of slack, so two holders of one group could not stop together anyway.
 //
+// The two cells of an exchange count as one from the start of a rebalance, because they may merge while the set is stopped.
+//
 // A set also lies in one region. For the protocols that span cells, which are the deletion flood and the controllers'
 // consensus, its stop is then a part of one region's loss.
 
@@ -21,15 +23,21 @@ type StopSet struct {
 	Nodes    []string `json:"nodes"` // All nodes of Machines.
 }
 
-// machineScope is a machine with the cells that its stop affects.
+// machineScope is a machine with the cells that its stop affects. The merged cell of exchange i has the index GetCellCount()+i.
 type machineScope struct {
 	name, region string
 	cells        []int
 }
 
-func (scope *machineScope) addCell(cell int) {
-	if !slices.Contains(scope.cells, cell) {
-		scope.cells = append(scope.cells, cell)
+func (scope *machineScope) addCell(clusterMap *clustermap.Map, cell int) {
+	if slices.Contains(scope.cells, cell) {
+		return
+	}
+	scope.cells = append(scope.cells, cell)
+	for index, exchange := range clusterMap.Exchanges {
+		if cell == exchange.Donor || cell == exchange.Receiver {
+			scope.cells = append(scope.cells, clusterMap.GetCellCount()+index)
+		}
 	}
 }
 
@@ -44,7 +52,7 @@ func listMachineScopes(clusterMap *clustermap.Map) []machineScope {
 		scope := &scopes[node.Machine]
 		scope.name = clusterMap.Machines[node.Machine]
 		scope.region = clusterMap.Regions[node.Region]
-		scope.addCell(node.Cell)
+		scope.addCell(clusterMap, clusterMap.GetNodeSide(clustermap.NodeIndex(index)))
 	}
 	return slices.DeleteFunc(scopes, func(scope machineScope) bool { return scope.name == "" })
 }
@@ -61,7 +69,7 @@ func partitionMachines(clusterMap *clustermap.Map) (sets []StopSet) {
 		}
 		if index == len(sets) {
 			sets = append(sets, StopSet{Region: machine.region})
-			isCellUsed = append(isCellUsed, make([]bool, clusterMap.GetCellCount()))
+			isCellUsed = append(isCellUsed, make([]bool, clusterMap.GetCellCount()+len(clusterMap.Exchanges)))
 		}
 		sets[index].Machines = append(sets[index].Machines, machine.name)
 		for _, cell := range machine.cells {

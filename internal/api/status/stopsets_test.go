@@ -213,3 +213,27 @@ func TestStopSetOmitsMachineWithOneUnsafeNode(t *testing.T) {
 		t.Errorf("stopSets=%s, expected only machine b with both nodes", actual)
 	}
 }
+
+// A set that is chosen while an exchange is queued may still be stopped when its cells merge.
+func TestStopSetHasNoMachinesOfBothCellsOfAnExchange(t *testing.T) {
+	const receiver, expectedSetCount = 1, 96
+	current := placementtest.CreateMap(t, 9, 64).Clone()
+	current.Exchanges = []clustermap.Exchange{{Donor: 0, Receiver: receiver}, {Donor: 2, Receiver: receiver}}
+	for range 2 {
+		sets := computeStopSets(current, make([]groupHealth, len(current.Groups)), buildControlPlane(current, 3))
+		for _, set := range sets {
+			hasCell := map[int]bool{}
+			for _, name := range set.Nodes {
+				index, _ := current.FindNode(name)
+				hasCell[current.GetNodeSide(index)] = true
+			}
+			if len(hasCell) != len(set.Nodes) || hasCell[receiver] && (hasCell[0] || hasCell[2]) {
+				t.Errorf("phase=%s: set=%+v has cells=%v", current.Exchanges[0].Phase, set, hasCell)
+			}
+		}
+		if len(sets) != expectedSetCount {
+			t.Errorf("phase=%s: setCount=%d, expected %d", current.Exchanges[0].Phase, len(sets), expectedSetCount)
+		}
+		current, _ = placement.AdvanceExchange(current, placement.Change{})
+	}
+}

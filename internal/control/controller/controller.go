@@ -99,6 +99,8 @@ type controller struct {
 	isSuperseded atomic.Bool
 	// waitReason says why session is nil.
 	waitReason atomic.Pointer[string]
+	// rebalanceWaitReason is the last one of placement.AdvanceExchange, or nil.
+	rebalanceWaitReason atomic.Pointer[string]
 	// changeMutex serializes this process's map changes, which would otherwise conflict.
 	changeMutex sync.Mutex
 }
@@ -290,6 +292,9 @@ func (c *controller) getState() protocol.ControllerState {
 	switch {
 	case status.IsLeader:
 		state.Role, state.SilentNodes, state.MassFailureRegions = protocol.RoleLeader, round.verdict.SilentNodes, round.verdict.MassFailureRegions
+		if reason := c.rebalanceWaitReason.Load(); reason != nil {
+			state.RebalanceWaitReason = *reason
+		}
 	case status.IsLearner:
 		// A learner never campaigns, so it would name a leader long after the voters are lost.
 		state.Role, state.Leader, state.Problem = protocol.RoleLearner, "", "catching up"

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type heartbeatRecord struct {
 	uploadCount int64
 	diskID      uint64
 	proposal    *clustermap.IdentityProposal
+
+	persistedEpoch clustermap.Epoch
 }
 
 // moveReport is a move end and the node that reported it.
@@ -60,7 +63,7 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 			table.nodes = map[clustermap.NodeIndex]heartbeatRecord{}
 		}
 		table.nodes[index] = heartbeatRecord{
-			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, uploadCount: heartbeat.UploadCount,
+			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, uploadCount: heartbeat.UploadCount, persistedEpoch: heartbeat.PersistedEpoch,
 			freeBytes: heartbeat.FreeBytes, storedBytes: heartbeat.StoredBytes, diskID: heartbeat.DiskID, proposal: heartbeat.Proposal,
 		}
 	}
@@ -143,6 +146,23 @@ func (t *heartbeatTable) collectProposals(current *clustermap.Map) map[clusterma
 		}
 	}
 	return proposals
+}
+
+// collectPersistedEpochs returns those of the responsive nodes, if the moves of a merged cell may wait for them under current.
+func (t *heartbeatTable) collectPersistedEpochs(current *clustermap.Map) map[clustermap.NodeIndex]clustermap.Epoch {
+	isDraining := func(node clustermap.Node) bool { return node.State == clustermap.StateDraining }
+	if exchange := current.GetActiveExchange(); (exchange == nil || exchange.Phase != clustermap.ExchangeMerged) && !slices.ContainsFunc(current.Nodes, isDraining) {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	epochs := map[clustermap.NodeIndex]clustermap.Epoch{}
+	for node, record := range t.nodes {
+		if time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
+			epochs[node] = record.persistedEpoch
+		}
+	}
+	return epochs
 }
 
 // takeSource returns, once, a peer that reported a newer map.

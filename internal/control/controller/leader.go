@@ -44,10 +44,10 @@ func (round leaderRound) hasFreeSpaceReports() bool {
 	return reportCount > 0
 }
 
-// addObservations returns change with the free space and the liveness that round has observed.
-func (round leaderRound) addObservations(current *clustermap.Map, change placement.Change) placement.Change {
+// addObservations returns change with the free space, the liveness and the persisted epochs that round has observed.
+func (round *pollRound) addObservations(current *clustermap.Map, change placement.Change) placement.Change {
 	change.FreeBytes, change.StoredBytes, change.MassFailureRegions = round.freeBytes, round.storedBytes, round.verdict.MassFailureRegions
-	change.IsSilent = round.findSilentNodes(current)
+	change.IsSilent, change.PersistedEpochs = round.findSilentNodes(current), round.mergePersistedEpochs(current)
 	return change
 }
 
@@ -56,9 +56,10 @@ type leader struct {
 	*controller
 	// idleEpoch is the last epoch at which no deferred move could start.
 	idleEpoch clustermap.Epoch
-	// hasFullNodes is that of the plan at idleEpoch.
-	hasFullNodes bool
-	// massFailureRegions and isSilent are those of the plan at idleEpoch.
+	// hasFullNodes and awaitsPersistedMap are those of the plan at idleEpoch.
+	hasFullNodes, awaitsPersistedMap bool
+	// massFailureRegions, isSilent and persistedEpochs are those of the plan at idleEpoch.
+	persistedEpochs         map[clustermap.NodeIndex]clustermap.Epoch
 	massFailureRegions      []string
 	isSilent                map[clustermap.NodeIndex]bool
 	lastBatchAt             time.Time
@@ -114,7 +115,7 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 }
 
 // planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then identities,
-// joins, state changes, upload and gateway weights, move ends and deferred moves.
+// joins, state changes, upload and gateway weights, move ends, the next step of a rebalance, and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if version := l.heartbeats.getHighestFormatVersion(); !current.AllowsFormat(version) {
 		l.logger.Warn("repeating the raise of the format version, which a recovery has lost", "format_version", version)
@@ -151,15 +152,19 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 			return next, nil
 		}
 	}
+	if next := l.planExchange(current, round); next != nil {
+		return next, nil
+	}
 	change := round.addObservations(current, placement.Change{})
-	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports() || !maps.Equal(l.isSilent, change.IsSilent)
+	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports() || !maps.Equal(l.isSilent, change.IsSilent) ||
+		l.awaitsPersistedMap && !maps.Equal(l.persistedEpochs, change.PersistedEpochs)
 	if !mayStartMoves && slices.Equal(l.massFailureRegions, round.verdict.MassFailureRegions) {
 		return nil, nil
 	}
 	plan, err := placement.PlanChange(current, change)
 	if err != nil || plan.IsEmpty() {
 		l.idleEpoch, l.hasFullNodes, l.massFailureRegions = current.Epoch, plan.HasFullNodes, round.verdict.MassFailureRegions
-		l.isSilent = change.IsSilent
+		l.isSilent, l.awaitsPersistedMap, l.persistedEpochs = change.IsSilent, plan.AwaitsPersistedMap, change.PersistedEpochs
 		return nil, err
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))

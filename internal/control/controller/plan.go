@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -19,12 +20,14 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		return nil, protocol.ChangePlan{}, err
 	}
 	change.FreeBytes, change.IsSilent = round.freeBytes, round.findSilentNodes(current)
-	change.StoredBytes = round.storedBytes
+	change.StoredBytes, change.PersistedEpochs = round.storedBytes, round.mergePersistedEpochs(current)
 	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove)+len(change.Weights) > 0 ||
 		change.RebuildRegion != "" || change.Grow || change.Hold || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
 	hasMemberChange := request.CountMemberChanges() > 0
 	switch {
+	case request.Rebalance != nil && (hasOtherChanges || hasMemberChange || request.HasSettings() || len(request.SetURLs)+len(request.SettingsNodes) > 0):
+		return nil, protocol.ChangePlan{}, errors.New("rebalance cannot be combined with another change")
 	case request.CountMemberChanges() > 1, hasMemberChange && (hasOtherChanges || request.HasSettings() || len(request.SetURLs) > 0):
 		return nil, protocol.ChangePlan{}, errors.New(
 			"set_addresses, add_controller, move_controller and remove_controller cannot be combined with another change")
@@ -38,12 +41,14 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		return nil, protocol.ChangePlan{}, errors.New("settings_nodes (--node) needs settings other than stripe.width")
 	case len(request.SetURLs) > 0 && hasOtherChanges:
 		return nil, protocol.ChangePlan{}, errors.New("set_urls cannot be combined with another change")
+	case request.Rebalance != nil:
+		return planRebalance(current, *request.Rebalance, round)
 	case hasMemberChange:
 		return planMemberChange(current, request.MemberChange)
 	case len(request.SetURLs) > 0:
 		return planURLChange(current, request.SetURLs)
 	case !hasOtherChanges && !request.HasSettings():
-		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, " +
+		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, rebalance, " +
 			"set_urls, set_weights, set_addresses, add_controller, move_controller, remove_controller, settings or is_demotion_paused")
 	}
 	next := current
@@ -160,11 +165,12 @@ func summarizePlan(current, next *clustermap.Map, plan, join placement.Plan) pro
 	if !join.IsEmpty() {
 		summary.DeferredMoveCount = len(join.Moves) + join.DeferredMoveCount
 	}
-	for index, node := range current.Nodes {
-		if cell := next.Nodes[index].Cell; cell != node.Cell {
-			summary.MergedCells[node.Cell] = cell
+	for node := range clustermap.NodeIndex(len(current.Nodes)) {
+		if before, after := current.GetNodeSide(node), next.GetNodeSide(node); after != before {
+			summary.MergedCells[before] = after
 		}
 	}
+	summary.NewCellCount = max(0, countCellsWithGroups(cmp.Or(join.Map, next))-countCellsWithGroups(current))
 	slotCount := 0
 	for _, group := range current.Groups {
 		slotCount += len(group.Slots)
@@ -185,4 +191,12 @@ func summarizePlan(current, next *clustermap.Map, plan, join placement.Plan) pro
 		}
 	}
 	return summary
+}
+
+func countCellsWithGroups(m *clustermap.Map) int {
+	hasGroups := map[int]bool{}
+	for group := range uint32(len(m.Groups)) {
+		hasGroups[m.GetGroupSide(group)] = true
+	}
+	return len(hasGroups)
 }

@@ -50,6 +50,8 @@ type pollReply struct {
 
 	Proposals map[clustermap.NodeIndex]clustermap.IdentityProposal `json:"proposals,omitempty"` // only for the leader
 
+	PersistedEpochs map[clustermap.NodeIndex]clustermap.Epoch `json:"persisted_epochs,omitempty"` // only for the leader
+
 	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0.
 	RequesterIncarnation uint64 `json:"requester_incarnation"`
 	IsUnused             bool   `json:"is_unused,omitempty"` // see identity.IsUnused
@@ -121,6 +123,18 @@ func (round *pollRound) findSilentNodes(current *clustermap.Map) map[clustermap.
 	return isSilent
 }
 
+// mergePersistedEpochs returns placement.Change.PersistedEpochs. It is nil while a node may run release 0.6.0, which reports none.
+func (round *pollRound) mergePersistedEpochs(current *clustermap.Map) map[clustermap.NodeIndex]clustermap.Epoch {
+	if !current.AllowsFormat(clustermap.FormatVersion4) {
+		return nil
+	}
+	epochs := map[clustermap.NodeIndex]clustermap.Epoch{}
+	for _, reply := range round.replies {
+		maps.Copy(epochs, reply.PersistedEpochs)
+	}
+	return epochs
+}
+
 // updateSettlement sets stableSince, silentSince and isSettled from the round's responsive nodes and incarnations.
 func (round *pollRound) updateSettlement(previous *pollRound, current *clustermap.Map, now time.Time) {
 	if round.stableSince = previous.stableSince; !slices.Equal(round.incarnations, previous.incarnations) {
@@ -164,7 +178,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	if request.IsLeader {
 		c.heartbeats.recordLeaderPoll()
 		reply.MoveReports, reply.DiskIDs = reports, c.heartbeats.collectDiskIDs(current)
-		reply.Proposals = c.heartbeats.collectProposals(current)
+		reply.Proposals, reply.PersistedEpochs = c.heartbeats.collectProposals(current), c.heartbeats.collectPersistedEpochs(current)
 	}
 	if request.NeedsFreeBytes {
 		reply.FreeBytes, reply.StoredBytes, reply.UploadCounts = c.heartbeats.collectUsage()

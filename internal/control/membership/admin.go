@@ -56,9 +56,9 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 		case "POST /v1/cluster/changes":
 			serveJSON(w, request, func(ctx context.Context, change protocol.ChangeRequest) (protocol.ChangePlan, error) {
 				auditRequest(ctx, change, change.Apply)
-				if change.Hold { // A leader of release 0.6.0 would ignore it, and move slots.
+				if change.Hold || change.Rebalance != nil { // A leader of release 0.6.0 would ignore either, and apply the rest.
 					if err := a.fetchControllersMap(ctx).RequireFormat(clustermap.FormatVersion4); err != nil {
-						return protocol.ChangePlan{}, &refusalError{status: http.StatusBadRequest, detail: "hold: " + err.Error()}
+						return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "hold or rebalance: %v", err)
 					}
 				}
 				if change.Settings.HasLiveKeys() {

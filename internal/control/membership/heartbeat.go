@@ -85,7 +85,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	heartbeat.DiskID, heartbeat.Proposal = identity.ID, proposal // The controllers may await the ID under a newer map than current.
 	// Other disks than the map's know nothing of the node's records.
 	if current.GetIdentityStatus(a.index, identity) == clustermap.IdentityCurrent {
-		heartbeat.MoveEnds = a.selectMoveEnds(current)
+		heartbeat.MoveEnds, heartbeat.PersistedEpoch = a.selectMoveEnds(current), a.store.GetDurableEpoch()
 	}
 	isAccepted := false
 	defer func() { a.fence.isHeartbeatAccepted.Store(isAccepted) }()

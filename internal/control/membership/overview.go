@@ -21,6 +21,7 @@ type Overview struct {
 	IsDemotionPaused bool                     `json:"is_demotion_paused"`
 	Nodes            []NodeOverview           `json:"nodes"`
 	Settings         []SettingOverview        `json:"settings,omitempty"`
+	Rebalance        *protocol.Rebalance      `json:"rebalance,omitempty"`
 }
 
 // SettingOverview is one value of `coralreel cluster set`.
@@ -60,13 +61,17 @@ func DescribeMap(current *clustermap.Map) Overview {
 		GroupCount: len(current.Groups), CellCount: current.CountUsedCells(), IsDemotionPaused: current.IsDemotionPaused,
 		FormatVersion: current.FormatVersion, GroupWidths: current.ListWidths(), Settings: describeSettings(current),
 	}
-	for _, node := range current.Nodes {
+	overview.Rebalance = protocol.DescribeRebalance(current)
+	if current.GetActiveExchange() != nil {
+		overview.CellCount++ // An operator sees the two sides of the merged cell, to which every command refers.
+	}
+	for index, node := range current.Nodes {
 		overview.Nodes = append(overview.Nodes, NodeOverview{
 			NewNode: protocol.NewNode{
 				Name: node.Name, Region: current.Regions[node.Region], Machine: current.Machines[node.Machine], Weight: node.Weight,
 				Address: node.Address, ExternalAddress: node.ExternalAddress, URL: node.URL, AdminURL: node.AdminURL,
 			},
-			State: node.DescribeState(), Cell: node.Cell,
+			State: node.DescribeState(), Cell: current.GetNodeSide(clustermap.NodeIndex(index)),
 		})
 		if node.HasIdentity() {
 			overview.Nodes[len(overview.Nodes)-1].DiskID = fmt.Sprintf("%016x", node.DiskID)

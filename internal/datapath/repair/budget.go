@@ -15,15 +15,15 @@ import (
 const (
 	// burstsPerSecond makes a batch write at most a third of a second's bytes.
 	burstsPerSecond = 3
-	// defaultBytesPerSecond limits the work that restores no redundancy, such as a handoff, if BytesPerSecond is 0.
-	defaultBytesPerSecond = 160 << 20
+	// DefaultBytesPerSecond limits the work that restores no redundancy, such as a handoff, if BytesPerSecond is 0.
+	DefaultBytesPerSecond = 160 << 20
 )
 
 // SetRate replaces BytesPerSecond, also for the remaining bytes of the work that is waiting. It replaces the limiter,
 // which would otherwise repay the reservations of a high rate at a low one, for hours.
 func (repairer *Repairer) SetRate(bytesPerSecond int64) {
 	repairer.limitsRebuilds.Store(bytesPerSecond > 0)
-	bytesPerSecond = cmp.Or(bytesPerSecond, defaultBytesPerSecond)
+	bytesPerSecond = cmp.Or(bytesPerSecond, DefaultBytesPerSecond)
 	repairer.limiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond/burstsPerSecond+1)))
 }
 

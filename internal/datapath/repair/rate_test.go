@@ -26,14 +26,14 @@ func TestNewRateAppliesToWaitingWork(t *testing.T) {
 }
 
 func TestOnlyExplicitRateLimitsRebuilds(t *testing.T) {
-	for bytesPerSecond, expected := range map[int64]time.Duration{0: 0, defaultBytesPerSecond: 10 * time.Second} {
+	for bytesPerSecond, expected := range map[int64]time.Duration{0: 0, DefaultBytesPerSecond: 10 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			repairer := &Repairer{Options: Options{Pacer: admission.NewPacer(workclass.Background, func() time.Duration { return 0 })}}
 			repairer.SetRate(bytesPerSecond)
 			startedAt := time.Now()
-			repairer.waitForRebuildBudget(t.Context(), 1, 10*defaultBytesPerSecond)
+			repairer.waitForRebuildBudget(t.Context(), 1, 10*DefaultBytesPerSecond)
 			rebuildTime := time.Since(startedAt)
-			repairer.WaitForWriteBudget(t.Context(), 10*defaultBytesPerSecond)
+			repairer.WaitForWriteBudget(t.Context(), 10*DefaultBytesPerSecond)
 			if otherTime := time.Since(startedAt) - rebuildTime; (rebuildTime-expected).Abs() > time.Second || otherTime < 9*time.Second {
 				t.Errorf("bytesPerSecond=%d: rebuildTime=%v expected=%v otherTime=%v", bytesPerSecond, rebuildTime, expected, otherTime)
 			}

@@ -50,6 +50,7 @@ type settings struct {
 	machinesPerRegion int
 	nodesPerMachine   int
 	groupCount        int // Far below a real map's, so that a few videos and moves meet in one group.
+	cellCount         int // If it is set, each region's machines are divided into this many cells. See divideIntoCells.
 	halfLife          time.Duration
 	maxStorageRatio   float64
 	cacheBytes        int64
@@ -71,14 +72,15 @@ type cluster struct {
 
 	// mutex guards the fields below, and the mutable fields of every node, process and video. It is
 	// never held while the clock must advance, nor across a call into the data path.
-	mutex            sync.Mutex
-	random           *rand.Rand // For latencies and losses. The schedule has its own generator.
-	bootstrapMap     *clustermap.Map
-	currentMap       *clustermap.Map
-	publishedMaps    []*clustermap.Map
-	isControllerDown bool
-	nodes            []*node // By clustermap.NodeIndex.
-	caches           []*cache.Cache
+	mutex              sync.Mutex
+	random             *rand.Rand // For latencies and losses. The schedule has its own generator.
+	bootstrapMap       *clustermap.Map
+	currentMap         *clustermap.Map
+	publishedMaps      []*clustermap.Map
+	isControllerDown   bool
+	nodes              []*node // By clustermap.NodeIndex.
+	caches             []*cache.Cache
+	awaitsPersistedMap bool // As in the last placement.Plan.
 	network
 	interceptor func(step) error
 	history
@@ -224,6 +226,9 @@ func createMap(t *testing.T, settings settings) *clustermap.Map {
 	created = created.Clone()
 	created.FormatVersion = cmp.Or(settings.formatVersion, created.FormatVersion)
 	created.Groups = created.Groups[:settings.groupCount]
+	if settings.cellCount > 0 {
+		divideIntoCells(created, settings.cellCount)
+	}
 	return created
 }
 

@@ -99,7 +99,7 @@ func (source *mapSource) install(next *clustermap.Map) {
 }
 
 // runController does what the elected controller does on its own: it commits identities, registers nodes, ends finished
-// moves, starts deferred ones, and distributes the map.
+// moves, advances a rebalance, starts deferred moves, and distributes the map.
 func (cluster *cluster) runController() {
 	var idleEpoch clustermap.Epoch
 	wait.RunOnTicks(cluster.ctx, controllerInterval, func() {
@@ -122,7 +122,10 @@ func (cluster *cluster) runController() {
 			}
 		} else if next, hasChanged := placement.EndMoves(cluster.currentMap, cluster.collectMoveEndsLocked()); hasChanged {
 			cluster.publishMapLocked(next)
-		} else if epoch := cluster.currentMap.Epoch; epoch != idleEpoch {
+		} else if next, _ := placement.AdvanceExchange(cluster.currentMap, placement.Change{PersistedEpochs: cluster.collectPersistedEpochsLocked()}); next != nil {
+			cluster.counts["end of the exchange phase "+cluster.currentMap.Exchanges[0].Phase.String()]++
+			cluster.publishMapLocked(next)
+		} else if epoch := cluster.currentMap.Epoch; epoch != idleEpoch || cluster.awaitsPersistedMap {
 			idleEpoch = epoch
 			if err := cluster.changeMapLocked(placement.Change{}); err != nil {
 				cluster.failLocked(nil, "start deferred moves: %v", err)
@@ -146,6 +149,20 @@ func (cluster *cluster) collectDiskIDs() map[clustermap.NodeIndex]uint64 {
 		}
 	}
 	return diskIDs
+}
+
+// collectPersistedEpochsLocked returns the protocol.Heartbeat.PersistedEpoch of each running node, or nil if no cells can merge.
+func (cluster *cluster) collectPersistedEpochsLocked() map[clustermap.NodeIndex]clustermap.Epoch {
+	if cluster.bootstrapMap.GetCellCount() == 1 {
+		return nil
+	}
+	epochs := map[clustermap.NodeIndex]clustermap.Epoch{}
+	for _, member := range cluster.nodes {
+		if running := member.process; running != nil && running.dataPath != nil && running.dataPath.Network.GetView().CheckIdentity() == nil {
+			epochs[member.index] = member.storedMap.Epoch
+		}
+	}
+	return epochs
 }
 
 // collectProposals returns what the heartbeats of the running nodes propose.
@@ -204,7 +221,9 @@ func (cluster *cluster) changeMap(change placement.Change) (err error) {
 }
 
 func (cluster *cluster) changeMapLocked(change placement.Change) error {
+	change.PersistedEpochs = cluster.collectPersistedEpochsLocked()
 	plan, err := placement.PlanChange(cluster.currentMap, change)
+	cluster.awaitsPersistedMap = err != nil && cluster.awaitsPersistedMap || plan.AwaitsPersistedMap
 	if err == nil && !plan.IsEmpty() {
 		cluster.traceLocked(nil, "change: added=%d drain=%v remove=%v down=%v up=%v rebuild=%q",
 			len(change.Add), change.Drain, change.Remove, change.MarkDown, change.MarkUp, change.RebuildRegion)

@@ -82,6 +82,9 @@ func (cluster *cluster) findDeviationLocked() (*video, string) {
 			return subject, deviation
 		}
 	}
+	if exchanges := cluster.currentMap.Exchanges; len(exchanges) > 0 {
+		return nil, fmt.Sprintf("exchange=%+v has not ended", exchanges[0])
+	}
 	for group := range cluster.currentMap.Groups {
 		for slot, holders := range cluster.currentMap.Groups[group].Slots {
 			if holders.Previous != clustermap.NoNode {

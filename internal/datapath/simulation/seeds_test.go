@@ -35,6 +35,12 @@ func TestSeeds(t *testing.T) {
 // runSeeds runs scenario once per seed. The default seeds together must contain each of requiredEvents, so that
 // a change to a generator cannot remove a kind of fault unnoticed.
 func runSeeds(t *testing.T, defaultCount uint64, scenario func(*cluster, *rand.Rand), requiredEvents []string) {
+	runSeedsWithSettings(t, defaultCount, drawSettings, scenario, requiredEvents)
+}
+
+func runSeedsWithSettings(
+	t *testing.T, defaultCount uint64, drawSettings func(uint64, *rand.Rand) settings, scenario func(*cluster, *rand.Rand), requiredEvents []string,
+) {
 	firstSeed, seedCount := max(*seedFlag, 1), max(*seedCountFlag, 1)
 	if *seedFlag == 0 && *seedCountFlag == 0 {
 		seedCount = defaultCount

@@ -52,10 +52,11 @@ type Cluster struct {
 // Node is a membership agent with its admin API.
 type Node struct {
 	*membership.Agent
-	AdminURL  string
-	FreeBytes *atomic.Int64
-	Transport membership.Transport
-	Listener  net.Listener // of the transport
+	AdminURL    string
+	FreeBytes   *atomic.Int64
+	StoredBytes *atomic.Int64
+	Transport   membership.Transport
+	Listener    net.Listener // of the transport
 	// RefusesDiskVersion makes the preparation of an upgrade fail.
 	RefusesDiskVersion *atomic.Bool
 	stop               func()
@@ -208,7 +209,7 @@ func (c *Cluster) WipeController(name string) {
 func (c *Cluster) StartNode(name string) *Node {
 	c.t.Helper()
 	logger := c.newLogger(name)
-	freeBytes := &atomic.Int64{}
+	freeBytes, storedBytes := &atomic.Int64{}, &atomic.Int64{}
 	freeBytes.Store(1 << 40)
 	refusesDiskVersion := &atomic.Bool{}
 	agent, err := membership.Open(membership.Options{
@@ -218,8 +219,8 @@ func (c *Cluster) StartNode(name string) *Node {
 			}
 			return nil
 		},
-		MeasureFreeBytes: freeBytes.Load,
-		NodeName:         name, BootstrapMapPath: c.getMapPath(), Logger: logger,
+		MeasureFreeBytes: freeBytes.Load, MeasureStoredBytes: storedBytes.Load,
+		NodeName: name, BootstrapMapPath: c.getMapPath(), Logger: logger,
 		ListDirectories: func() []string { return []string{c.GetDataDirectory(name)} },
 	})
 	testsupport.RequireSuccess(c.t, err)
@@ -244,7 +245,7 @@ func (c *Cluster) StartNode(name string) *Node {
 		_ = transport.Close()
 		running.Wait()
 	}}
-	c.Nodes[name].RefusesDiskVersion = refusesDiskVersion
+	c.Nodes[name].RefusesDiskVersion, c.Nodes[name].StoredBytes = refusesDiskVersion, storedBytes
 	return c.Nodes[name]
 }
 

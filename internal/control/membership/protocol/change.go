@@ -37,9 +37,10 @@ type ChangeRequest struct {
 	Cell *int `json:"cell,omitempty"`
 	// Hold gives the nodes of Add no slots until they and earlier held nodes can form a cell.
 	Hold bool `json:"hold,omitempty"`
-	// Neither SetURLs nor Settings can be combined with another change.
-	SetURLs  []NodeURLs `json:"set_urls,omitempty"`
-	Settings Settings   `json:"settings,omitempty"`
+	// None of Rebalance, SetURLs and Settings can be combined with another change.
+	Rebalance *RebalanceRequest `json:"rebalance,omitempty"`
+	SetURLs   []NodeURLs        `json:"set_urls,omitempty"`
+	Settings  Settings          `json:"settings,omitempty"`
 	// SettingsNodes restricts the live keys of Settings to these nodes.
 	SettingsNodes []string `json:"settings_nodes,omitempty"`
 
@@ -80,12 +81,16 @@ type ChangePlan struct {
 	MoveCount         int `json:"move_count"`
 	DeferredMoveCount int `json:"deferred_move_count"`
 	AddedGroupCount   int `json:"added_group_count"`
+	// NewCellCount counts the cells that get their first groups, at once or when their nodes join.
+	NewCellCount int `json:"new_cell_count,omitempty"`
 	// MovedShare is all moves, deferred ones included, divided by the number of slots:
 	// the share of the stored data that moves, if groups are equal in size.
 	MovedShare float64      `json:"moved_share"`
 	Nodes      []NodeChange `json:"nodes"`
 	// Hold is set for a request with Hold.
 	Hold *HoldPlan `json:"hold,omitempty"`
+	// Rebalance is set for a request with Rebalance, unless no exchange remains after it.
+	Rebalance *Rebalance `json:"rebalance,omitempty"`
 	// ChangedURLs are the new URLs of the nodes that SetURLs changes.
 	ChangedURLs     []NodeURLs      `json:"changed_urls,omitempty"`
 	ChangedSettings []SettingChange `json:"changed_settings,omitempty"`

@@ -64,6 +64,8 @@ type Heartbeat struct {
 	Epoch         clustermap.Epoch         `json:"epoch"`
 	FormatVersion clustermap.FormatVersion `json:"format_version"`
 	MoveEnds      []placement.MoveEnd      `json:"move_ends,omitempty"`
+	// PersistedEpoch is that of the map that a restart would load. It is 0 unless the map names the sender's disks.
+	PersistedEpoch clustermap.Epoch `json:"persisted_epoch,omitempty"`
 	// CannotStore is true if the node has no working capacity volume. It then counts as silent, so that its slots move.
 	CannotStore bool `json:"cannot_store,omitempty"`
 	// FreeBytes is what its capacity tier can still accept. It is nil before the first measurement.
@@ -122,9 +124,11 @@ type ControllerState struct {
 	NeedsRecovery bool `json:"needs_recovery,omitempty"`
 	// IsExcluded is true if the controller has long reached a leader, without voting under one.
 	IsExcluded bool `json:"is_excluded,omitempty"`
-	// SilentNodes and MassFailureRegions are set by the leader only.
+	// The remaining fields are set by the leader only.
 	SilentNodes        []string `json:"silent_nodes,omitempty"`
 	MassFailureRegions []string `json:"mass_failure_regions,omitempty"`
+	// RebalanceWaitReason says what the first exchange of the map waits for.
+	RebalanceWaitReason string `json:"rebalance_wait_reason,omitempty"`
 }
 
 // Call sends request as JSON to peer and decodes the JSON reply.
