@@ -43,10 +43,16 @@ type shardMessage struct {
 
 var batchOptions = peer.Options{Timeout: DiskTimeout}
 
-// batch collects shard reads, and sends each holder one message.
+// messageKey separates the batch reads from those of viewers, because a message has one priority and one reply.
+type messageKey struct {
+	node        clustermap.NodeIndex
+	isBatchRead bool
+}
+
+// batch collects shard reads, and sends one message for each messageKey.
 type batch struct {
 	messages []*shardMessage
-	nodes    []clustermap.NodeIndex // Of messages.
+	keys     []messageKey // Of messages.
 	timer    eventloop.Timer
 	sendAt   time.Duration
 	isOpen   bool
@@ -244,10 +250,11 @@ func (fetch *Fetch) AddToBatch(tag int, node clustermap.NodeIndex, request *wire
 }
 
 func (batch *batch) addRequest(fetch *Fetch, tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest) {
-	index := slices.Index(batch.nodes, node)
+	key := messageKey{node, fetch.machine.isBatchRead()}
+	index := slices.Index(batch.keys, key)
 	if index < 0 {
-		index = len(batch.nodes)
-		batch.nodes = append(batch.nodes, node)
+		index = len(batch.keys)
+		batch.keys = append(batch.keys, key)
 		batch.messages = append(batch.messages, fetch.createShardMessage(node))
 	}
 	added := batch.messages[index].addRequest(fetch, tag, request)
@@ -267,6 +274,6 @@ func (batch *batch) RunOnLoop(loop *eventloop.Loop) {
 		message.sendMessage(loop, batchOptions)
 	}
 	batch.messages = batch.messages[:0]
-	batch.nodes = batch.nodes[:0]
+	batch.keys = batch.keys[:0]
 	batch.isOpen = false
 }

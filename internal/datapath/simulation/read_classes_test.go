@@ -69,6 +69,26 @@ func TestViewerDoesNotWaitForTheDiskReadsOfABatchFlight(t *testing.T) {
 	}
 }
 
+// The first viewer's rebuild leaves in the same batch as those of the scan.
+func TestViewersShareNoShardMessageWithAScan(t *testing.T) {
+	t.Parallel()
+	const accessTime, scannedCount, viewerCount, maxLatency = 50 * time.Millisecond, 48, 10, 600 * time.Millisecond
+	simulateColdHardDisks(t, accessTime, scannedCount+viewerCount, 2000, func(cluster *cluster, videos []*video) {
+		reads := cluster.startBatchReads(cluster.getHolder(0), videos[:scannedCount])
+		defer reads.Wait()
+		for index, viewed := range videos[scannedCount:] {
+			reads.Go(func() {
+				askedAt := time.Now()
+				_, err := cluster.readSlice(cluster.getHolder(1), viewed, 0, 1)
+				if latency := time.Since(askedAt); err != nil || latency > maxLatency {
+					t.Errorf("viewerIndex=%d latency=%v err=%v, expected at most %v", index, latency, err, maxLatency)
+				}
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+}
+
 func TestScanMakesNoHolderSlowOrStalled(t *testing.T) {
 	const accessTime, videoCount = 100 * time.Millisecond, 48
 	for _, sizeBytes := range []int{2000, 200_000, headVideoBytes} {
