@@ -14,7 +14,7 @@ Each of the first three has a test that fails without its fix.
 | `createPlayer` succeeded under a site's former service worker, which relays nothing | In Chromium, as for each returning visitor after a site adds the import. The page so had no reason to use its fallback | Fixed: it probes the worker, and rejects |
 | `init` accepted `public.url` with a path, or on Kubernetes with the port 99999 | The port `0443` reached the manifests as that text, which YAML 1.1 reads as octal | The first two are refused, and the port is normalized |
 | The manual said that a slow node is avoided after about 2 s | See below | The manual is corrected. The code is unchanged |
-| A node that starts with a certificate for another name only logs an error | `node --check` passes. By the code, `status` reports nothing, and play URLs lead to that node | Open. The map has a node's former URL until `cluster set-urls`, so the mismatch must not make it unsafe to stop. It needs a finding of its own |
+| A node that starts with a certificate for another name only logs an error | `node --check` passes. By the code, `status` reports nothing, and play URLs lead to that node | [`--check` now fails](independent-check-of-read-classes.md). For `status` it is open. The map has a node's former URL until `cluster set-urls`, so the mismatch must not make it unsafe to stop. It needs a finding of its own |
 | By the code, playback that joins a failing prefetch waits `timeoutMs` twice | Not measured | Open |
 
 ## Time until a region avoids a slow node

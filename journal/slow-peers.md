@@ -17,7 +17,7 @@ Each node has one `latency.Model` per region, with a source per peer and a share
 | A slow sample weighs a quarter, and others an eighth | A node has about ten samples of a neighbor per second, and a client hundreds | One weight |
 | A node that a summary lists as slow is marked slow | A gateway rarely calls a node of another cell, and nobody calls an avoided remote holder | Own samples only |
 | A rebuild's duration has a second model, with a half-life of 8 s | It includes the holders' delays, so it must be compared with other rebuilds, and must not move hot reads | One mean for both |
-| A slow owner is skipped only for a video of one chunk | It may still name another resolver to a gateway that asks it first, and that second rebuild must be cheap | Skipping it for all videos |
+| A slow owner is skipped only for a video of one chunk, and [now of 64 KiB](independent-check-of-read-classes.md) | It may still name another resolver to a gateway that asks it first, and that second rebuild must be cheap | Skipping it for all videos |
 | A first stall does not skip the owner | `TestOwnerThatWaitsForCoreCausesNoSecondRebuild` | Its present silence, which the rotation does use |
 | One or two spare shards while any holder is slow | A resolver reads other regions for 64 ms per second, so each of 16 resolvers meets a newly starved holder before it knows | Always, which costs a healthy cluster a disk read in 15 |
 
