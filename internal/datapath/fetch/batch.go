@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,6 +65,9 @@ type batchSet struct {
 	local, remote, hedges   batch
 	interval, localInterval time.Duration
 	rebuildCount            int // Since the last interval without a rebuild.
+	// localReadTime is the disk time of this region's latest reply, or 0 before the first. The link's latency is no
+	// substitute, because most of its samples are answers from memory.
+	localReadTime time.Duration
 }
 
 func (fetch *Fetch) createShardMessage(node clustermap.NodeIndex) *shardMessage {
@@ -117,6 +121,9 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 			message.view.RecordDuration(message.node, latency, true)
 		}
 		message.view.RecordDiskBacklog(message.node, response.DiskBacklog)
+		if message.view.Nodes[message.node].Region == message.view.Region && message.request.Priority != wire.PriorityBackground {
+			message.fetcher.batches[loop.GetIndex()].localReadTime = max(response.DiskTime, time.Nanosecond)
+		}
 	}
 	message.prefetchMachines()
 	rangeCount := len(message.request.Ranges) / len(message.calls)
@@ -205,8 +212,8 @@ func (fetch *Fetch) OpenBatch() (localDelay, remoteDelay time.Duration) {
 	if !next.remote.isOpen {
 		sendAt := next.remote.sendAt + next.interval
 		if sendAt <= now { // An interval has passed without a rebuild.
-			localLink := fetch.GetLink(fetch.Self)
-			sendAt = now + next.startPeriod(fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup()), localLink.PredictLatency(0)-localLink.RoundTrip)
+			roundTrip := fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup())
+			sendAt = now + next.startPeriod(roundTrip, cmp.Or(next.localReadTime, roundTrip)) // Unmeasured disks count as slow.
 		}
 		next.remote.scheduleBatch(fetch.loop, sendAt)
 	}
