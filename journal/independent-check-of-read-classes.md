@@ -22,8 +22,18 @@ The simulated page cache let a viewer's read wait for a queued read of repair, w
 ## The limit of the hard disks' overload test
 
 `TestSaturatedHardDisksRefuseExcessKilobyteVideosAtOnce` replays exactly: three runs of one build had the same p90 to the nanosecond. So it cannot fail by chance, but any change to the code draws another sample.
-Five disjoint sets of ten seeds had 1,225, 1,245, 1,257, 1,342 and 1,345 ms. With the six [earlier samples](slow-peers.md#slow-disks), the mean is 1,279 ms and the standard deviation 50 ms, so the limit of 1,500 ms is over four deviations away.
-The slowest view of each set took 2.2 to 2.4 s in the four that were inspected, so the expected failure is stable too. The test is unchanged. Its tail is [a known issue](bugs/reads/rotating-resolver-missed-disk-backlog.md).
+Each sample below is the p90 of a disjoint set of ten seeds, without exact replay. Its limit is 1,500 ms.
+
+| Build | Samples | p90, ms: lowest, mean, highest |
+| --- | --- | --- |
+| Before this check | 5 | 1,225; 1,283; 1,345 |
+| `7734d97b`, which delays the local reads of disks that the link's latency shows as fast | 9, and a tenth failed on one run's p90 of 2,802 ms | 1,334; 1,406; 1,475 |
+| **Disks count as fast only after a reply with a short disk time** | 10 | 1,198; 1,269; 1,388 |
+| Not kept: also no spare shards at all | 10 | 1,209; 1,278; 1,376 |
+
+The link's latency starts as that of flash, and includes the candidates' answers from memory. So the first reads of an overload waited, and reported their backlog later.
+The test is unchanged. Its limit is now about three standard deviations of 74 ms above the mean, so a change can still fail it, rarely. The remaining cause is [a known issue](bugs/reads/rotating-resolver-missed-disk-backlog.md):
+all views are admitted until a first read has ended. Compare several sets of seeds after each change to batches or spare shards, because the default set passed with `7734d97b`.
 
 ## Read without a finding
 

@@ -124,6 +124,21 @@ func TestLocalReadsOfSlowDisksWaitLongerOnlyAtHighRates(t *testing.T) {
 	}
 }
 
+func TestUnmeasuredDisksCountAsSlow(t *testing.T) {
+	for localReadTime, expectsWait := range map[time.Duration]bool{0: false, time.Nanosecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, 4, 4), roundTrip: 80 * time.Millisecond}
+			fetch := createIdleFetch(t, cluster)
+			cluster.batchReads(fetch, 0, minBusyRebuildCount)
+			fetch.getBatches().localReadTime = localReadTime
+			cluster.batchReads(fetch, 0, 1)
+			if localInterval := fetch.getBatches().localInterval; (localInterval > 0) != expectsWait {
+				t.Errorf("localReadTime=%v localInterval=%v expectsWait=%t", localReadTime, localInterval, expectsWait)
+			}
+		})
+	}
+}
+
 func TestHedgesOfOneTurnShareOneMessageAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, 3, 3)}
