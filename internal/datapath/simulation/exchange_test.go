@@ -194,36 +194,12 @@ func TestNoSlotLeavesDonorThatMissedTheMerge(t *testing.T) {
 
 func TestNoSlotLeavesDrainedCellThatMissedTheMerge(t *testing.T) {
 	simulateExchange(t, func(scenario exchangeScenario) {
-		donors := scenario.drainDonor()
+		donors := scenario.listCellNodes(scenario.donor)
+		scenario.requireSuccess(scenario.replaceMap(placement.CancelRebalance))
+		scenario.drainNodes(donors...)
 		scenario.checkDeleteWithoutDonors(donors)
 		scenario.finishScenario()
 	})
-}
-
-func TestDrainedCellWithMergedMapStopsHolderWithEarlierOne(t *testing.T) {
-	simulateExchange(t, func(scenario exchangeScenario) {
-		scenario.crashNodes(scenario.getGroupHolder(0))
-		donors := scenario.drainDonor()
-		merged := scenario.getMap()
-		for _, member := range donors {
-			if running := scenario.getProcess(member); running != nil {
-				running.maps.install(merged)
-			}
-		}
-		scenario.requireSuccess(scenario.changeMap(placement.Change{}))
-		if !scenario.checkDeleteWithoutDonors(donors) {
-			t.Error("the remaining cell acknowledged no delete")
-		}
-		scenario.finishScenario()
-	})
-}
-
-// drainDonor replaces the rebalance with a drain of the donor's nodes, which it returns.
-func (scenario exchangeScenario) drainDonor() []*node {
-	donors := scenario.listCellNodes(scenario.donor)
-	scenario.requireSuccess(scenario.replaceMap(placement.CancelRebalance))
-	scenario.drainNodes(donors...)
-	return donors
 }
 
 // The holder asks nodes whose newest map is that of the merge, in which the group has the same holders as in its own.

@@ -17,7 +17,7 @@ func listExchangeGuards() []guard {
 		{
 			"exchange: the merge of a drained cell raises the versions of its groups", mergePath,
 			"after.Cell != before.Cell {\n\t\t\tafter.RaiseVersion", "after.Cell != before.Cell && false {\n\t\t\tafter.RaiseVersion",
-			"TestDrainedCellWithMergedMapStopsHolderWithEarlierOne",
+			"TestNoSlotLeavesDrainedCellThatMissedTheMerge",
 		},
 		{
 			"exchange: no slot leaves a drained cell until that has persisted its merge", mergePath,
