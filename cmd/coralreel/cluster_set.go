@@ -29,6 +29,7 @@ changes. It needs a quorum of controllers, and a finalized upgrade.
 
 Keys:
   cache.memory_bytes       Memory for cached video bytes per node; 0 disables it
+  delete.retention         How long a deleted video can be restored; 0s purges it
   http.cache_max_age       How long a CDN may serve a video
   http.drain_period        How long a node still serves after SIGTERM
   http.redirect_reads      Whether an uncached read may get a 307 to its holder

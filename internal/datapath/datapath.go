@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
@@ -37,6 +38,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -82,14 +84,15 @@ type Options struct {
 
 // Node is the data path of one node. Its Handle methods take the events of its dependencies.
 type Node struct {
-	Network  *peer.Network
-	Local    *localstore.Store
-	Pins     *pinstore.Store
-	Heat     *heattracker.Tracker
-	Demoter  *demotion.Demoter
-	Promoter *promotion.Promoter
-	Cache    *cache.Cache
-	Gate     *admission.Gate
+	Network    *peer.Network
+	Local      *localstore.Store
+	Pins       *pinstore.Store
+	Visibility *visibilitystore.Store
+	Heat       *heattracker.Tracker
+	Demoter    *demotion.Demoter
+	Promoter   *promotion.Promoter
+	Cache      *cache.Cache
+	Gate       *admission.Gate
 	*read.Reader
 
 	ctx         context.Context
@@ -119,8 +122,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	tracker := freshness.NewTracker()
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Freshness: tracker, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge: func(id videoid.ID) { node.resolver.DropRebuilt(id); node.PurgeVideo(id) },
-		OnGap: func() { node.repairer.RequestSync() },
+		Purge:        func(id videoid.ID) { node.resolver.DropRebuilt(id); node.PurgeVideo(id) },
+		MergeRecords: func(records []visibility.Record) { node.Visibility.MergeAnnounced(records) },
+		OnGap:        func() { node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
@@ -128,12 +132,18 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
 		CheckFence:      options.CheckFence,
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
-		OnSuperseded:      node.feed.MarkDataStale,
-		GetPinDigest:      func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
-		AreRecordsCurrent: func(group uint32) bool { return !tracker.IsBehind() && tracker.AreRecordsCurrent(group) },
+		OnSuperseded:        func() { node.Visibility.HandleLostVotes(); node.feed.MarkDataStale() },
+		GetVisibility:       func(id videoid.ID) visibility.Record { return node.Visibility.GetRecord(id) },
+		GetVisibilityDigest: func(group uint32) wire.Digest { return node.Visibility.GetDigest(group) },
+		GetPinDigest:        func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
+		AreRecordsCurrent:   func(group uint32) bool { return !tracker.IsBehind() && tracker.AreRecordsCurrent(group) },
 	}); err != nil {
 		return nil, err
 	}
+	node.Visibility = visibilitystore.Open(visibilitystore.Options{
+		Network: network, Local: node.Local, Clock: options.Clock, Logger: options.Logger, Registerer: options.Registerer,
+		PublishRecords: node.feed.PublishRecords, AnnounceRecords: node.feed.AnnounceRecords, RequestSync: func() { node.repairer.RequestSync() },
+	})
 	promauto.With(options.Registerer).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "coralreel_staged_uploads", Help: "Uploads with chunks on this node that are neither sealed nor expired."},
 		func() float64 { return float64(node.Local.CountUploads()) })
@@ -190,7 +200,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
-		Network: network, Local: node.Local, Pins: node.Pins, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
+		Network: network, Local: node.Local, Pins: node.Pins, Visibility: node.Visibility, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
 		HasMemoryShortage: node.Gate.HasMemoryShortage,
 		BytesPerSecond:    options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
 		Freshness: tracker, Logger: options.Logger, Registerer: options.Registerer,
@@ -210,6 +220,7 @@ func (node *Node) Run() {
 	loops.Go(node.Demoter.Run)
 	loops.Go(node.Promoter.Run)
 	loops.Go(func() { node.Pins.Run(node.ctx) })
+	loops.Go(func() { node.Visibility.Run(node.ctx) })
 	loops.Go(func() { node.Heat.Run(node.ctx) })
 	loops.Go(func() { node.feed.Run(node.ctx) })
 	loops.Go(func() { node.lookups.Run(node.ctx) })
@@ -260,6 +271,9 @@ func (node *Node) HandleRecovery(name string) {
 // HandleLoss must be called with what the store reports as lost.
 func (node *Node) HandleLoss(keys []blobstore.Key) {
 	node.Local.HandleLoss(keys)
+	if keys == nil {
+		node.Visibility.HandleVolumeLoss()
+	}
 	node.repairer.RequestSync()
 }
 
@@ -343,10 +357,14 @@ func (node *Node) GetUploadCount() int64 { return node.uploadCount.Load() }
 
 // Delete returns once the video's tombstone is durable.
 func (node *Node) Delete(ctx context.Context, id videoid.ID) error {
+	return node.runDelete(ctx, id, node.feed.Delete)
+}
+
+func (node *Node) runDelete(ctx context.Context, id videoid.ID, deleteVideo func(context.Context, videoid.ID) error) error {
 	if err := node.CheckMembership(); err != nil {
 		return err
 	}
-	err := node.feed.Delete(ctx, id)
+	err := deleteVideo(ctx, id)
 	node.failures.RecordFailure(failurelog.Delete, err)
 	return err
 }

@@ -27,16 +27,17 @@ func (process *process) trackSettings(publicServer *gateway.Server, resumableUpl
 		dataPath.Local.SetHeadLayout(layout)
 	}
 	for key, setValue := range map[string]func(*config.Config){
-		config.KeyCacheMaxAge:    func(next *config.Config) { publicServer.SetCacheMaxAge(next.HTTP.CacheMaxAge) },
-		config.KeyCallbackURL:    func(next *config.Config) { resumableUploads.SetCallbackURL(next.Upload.CallbackURL) },
-		config.KeyHeadBytes:      setHeadBytes,
-		config.KeyHeadRegions:    setHeadRegions,
-		config.KeyRedirectReads:  func(next *config.Config) { publicServer.SetRedirectsReads(next.HTTP.RedirectsReads) },
-		config.KeyLogLevel:       func(next *config.Config) { process.logLevel.Set(next.Log.Level) },
-		config.KeyRepairRate:     func(next *config.Config) { dataPath.SetRepairRate(next.Repair.BytesPerSecond) },
-		config.KeyRepairDelay:    func(next *config.Config) { process.store.SetMaxStallDuration(next.Repair.Delay) },
-		config.KeyScrubInterval:  func(next *config.Config) { dataPath.SetScrubInterval(next.Scrub.Interval) },
-		config.KeyUploadMaxBytes: func(next *config.Config) { publicServer.SetMaxUploadBytes(next.Upload.MaxBytes) },
+		config.KeyCacheMaxAge:     func(next *config.Config) { publicServer.SetCacheMaxAge(next.HTTP.CacheMaxAge) },
+		config.KeyCallbackURL:     func(next *config.Config) { resumableUploads.SetCallbackURL(next.Upload.CallbackURL) },
+		config.KeyDeleteRetention: func(next *config.Config) { publicServer.SetDeleteRetention(next.Delete.Retention) },
+		config.KeyHeadBytes:       setHeadBytes,
+		config.KeyHeadRegions:     setHeadRegions,
+		config.KeyRedirectReads:   func(next *config.Config) { publicServer.SetRedirectsReads(next.HTTP.RedirectsReads) },
+		config.KeyLogLevel:        func(next *config.Config) { process.logLevel.Set(next.Log.Level) },
+		config.KeyRepairRate:      func(next *config.Config) { dataPath.SetRepairRate(next.Repair.BytesPerSecond) },
+		config.KeyRepairDelay:     func(next *config.Config) { process.store.SetMaxStallDuration(next.Repair.Delay) },
+		config.KeyScrubInterval:   func(next *config.Config) { dataPath.SetScrubInterval(next.Scrub.Interval) },
+		config.KeyUploadMaxBytes:  func(next *config.Config) { publicServer.SetMaxUploadBytes(next.Upload.MaxBytes) },
 	} {
 		setters[key] = settings.NewInfallibleSetter(setValue)
 	}

@@ -7,7 +7,9 @@ import (
 	"net/http"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 )
 
 // requestError is an error of the client, with the status that reports it.
@@ -28,8 +30,17 @@ func getErrorStatus(err error) int {
 	if clientError, ok := errors.AsType[*requestError](err); ok {
 		return clientError.status
 	}
-	if errors.Is(err, videoid.ErrDeleted) {
+	if errors.Is(err, videoid.ErrDeleted) || errors.Is(err, videoid.ErrRetained) {
 		return http.StatusGone
+	}
+	if errors.Is(err, videoid.ErrBlocked) {
+		return http.StatusUnavailableForLegalReasons
+	}
+	if errors.Is(err, visibility.ErrSuperseded) {
+		return http.StatusPreconditionFailed
+	}
+	if errors.Is(err, visibilitystore.ErrNotFinalized) {
+		return http.StatusConflict
 	}
 	if errors.Is(err, upload.ErrOutcomeUnknown) { // 503 promises that nothing is published.
 		return http.StatusGatewayTimeout

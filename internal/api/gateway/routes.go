@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/workclass"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -57,6 +57,12 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{[]string{http.MethodPost}, kindOther, server.handleDerivedIDs}, true
 	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.auditVideoChange("delete", server.handleDelete)}, true
+	case path == restoresPath && server.options.Visibility != nil:
+		return route{[]string{http.MethodPost}, kindOther, server.handleRestores}, true
+	case path == statesPath && server.options.Visibility != nil:
+		return route{[]string{http.MethodPost}, kindOther, server.handleStates}, true
+	case isVideoPath && server.options.Visibility != nil:
+		return server.findVisibilityRoute("/" + subpath)
 	case path == playURLsPath && server.options.Steering != nil:
 		return route{[]string{http.MethodPost}, kindOther, server.handlePlayURLs}, true
 	case path == readURLsPath:
@@ -104,6 +110,9 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 	}
 	if err != nil {
 		status := getErrorStatus(err)
+		if status == http.StatusPreconditionFailed {
+			maps.Copy(writer.Header(), result.header)
+		}
 		server.metrics.countRequest(kind, status)
 		server.metrics.countFailure(kind, err)
 		body := httputil.EncodeProblem(status, err.Error(), func(name, value string) { writer.Header().Set(name, jitterField(name, value, err)) })
@@ -190,25 +199,4 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 	}
 	header := http.Header{"Content-Type": {"application/octet-stream"}, "Cache-Control": {server.caching.Load().directives}}
 	return response{status: http.StatusOK, header: header, body: manifest}, err
-}
-
-func (server *Server) handleDelete(request *http.Request, operation *audit.Operation) (response, error) {
-	id, err := server.authorizeChange(request, request.URL.Path[len(videoPathPrefix):], server.options.IsDeleteToken, "delete or admin")
-	if err == nil {
-		err = server.checkS3Deletion(request, id, operation)
-	}
-	if err == nil {
-		err = checkDeletePreconditions(request.Header, id)
-	}
-	if err != nil {
-		return response{}, err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
-	defer cancel()
-	operation.RecordStart()
-	if err := server.options.Backend.Delete(ctx, id); err != nil {
-		return response{}, err
-	}
-	server.options.AccessLog.RecordAccess(http.MethodDelete, &id, 0, 0)
-	return response{status: http.StatusNoContent}, nil
 }

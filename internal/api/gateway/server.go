@@ -57,6 +57,10 @@ type Options struct {
 	DemoteVideo func(ctx context.Context, id videoid.ID) error
 	// ConfirmNotDeleted fails unless a read quorum has no tombstone of a video. If it is nil, that path does not exist.
 	ConfirmNotDeleted func(ctx context.Context, id videoid.ID) error
+	// Visibility serves blocks and restores. If it is nil, their paths do not exist, and DeleteRetention must be 0.
+	Visibility Visibility
+	// DeleteRetention is the time for which a deleted video can be restored.
+	DeleteRetention time.Duration
 	// GetUploadURLKeys returns the keys of upload URLs, the one that signs first. By default there are none, and
 	// upload URLs are neither issued nor accepted.
 	GetUploadURLKeys func() [][]byte
@@ -82,7 +86,7 @@ type Options struct {
 	CheckRegions func() error
 	// Gate admits reads and uploads. By default it admits all.
 	Gate *admission.Gate
-	// Audit records deletes and demotions. It may be nil.
+	// Audit records deletes, blocks, restores and demotions. It may be nil.
 	Audit *audit.Log
 	// AccessLog may be nil.
 	AccessLog *accesslog.Log
@@ -110,9 +114,10 @@ type Server struct {
 	refusal     encodedRefusal
 	views       heat.ViewTable
 	// These start as the fields of Options.
-	caching        atomic.Pointer[cachePolicy]
-	maxUploadBytes atomic.Int64
-	redirectsReads atomic.Bool
+	caching         atomic.Pointer[cachePolicy]
+	maxUploadBytes  atomic.Int64
+	redirectsReads  atomic.Bool
+	deleteRetention atomic.Int64
 	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
 	uploadAttempts sync.Map
 	// patchCount and patchBudget bound the PATCH requests of resumable uploads, and the bytes that they queue.
@@ -147,6 +152,7 @@ func NewServer(options Options) *Server {
 	server.SetCacheMaxAge(options.CacheMaxAge)
 	server.SetMaxUploadBytes(cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes))
 	server.SetRedirectsReads(options.RedirectsReads)
+	server.SetDeleteRetention(options.DeleteRetention)
 	server.slowReads.options = &server.options
 	server.connections = httpserver.New(httpserver.Options{
 		ReadPrefix:      videoPathPrefix,

@@ -23,3 +23,8 @@ func (server *Server) SetMaxUploadBytes(maxBytes int64) { server.maxUploadBytes.
 
 // SetRedirectsReads replaces Options.RedirectsReads.
 func (server *Server) SetRedirectsReads(isEnabled bool) { server.redirectsReads.Store(isEnabled) }
+
+// SetDeleteRetention replaces Options.DeleteRetention. A deleted video keeps its retention.
+func (server *Server) SetDeleteRetention(retention time.Duration) {
+	server.deleteRetention.Store(int64(retention))
+}

@@ -47,6 +47,11 @@ func planSettingChange(current *clustermap.Map, request protocol.ChangeRequest) 
 	if err != nil {
 		return nil, protocol.ChangePlan{}, err
 	}
+	if request.Settings[config.KeyDeleteRetention] != "" {
+		if err := current.RequireFormat(clustermap.FormatVersion4); err != nil {
+			return nil, protocol.ChangePlan{}, err
+		}
+	}
 	next := current.Clone()
 	next.Settings = current.ListMemberSettings()
 	plan := protocol.ChangePlan{Epoch: current.Epoch, NextEpoch: current.Epoch, Nodes: []protocol.NodeChange{}}
@@ -123,6 +128,7 @@ func listNodeValueWarnings(settings []clustermap.Setting, keys []string) (warnin
 var settingEffects = map[string]string{
 	config.KeyCacheMemoryBytes: "A smaller cache evicts its excess at once, and more reads reach the disks.",
 	config.KeyCacheMaxAge:      "A CDN keeps the responses that it has for their previous max-age.",
+	config.KeyDeleteRetention:  "Only later deletes get this retention. Export with this release's coralreel: that of 0.6.0 can record a restorable video as purged.",
 	config.KeyHeadBytes:        "Each node rewrites its heads in the background. Until then, a longer prefetch is rebuilt from the stripe.",
 	config.KeyHeadRegions:      "Each node rewrites its heads in the background.",
 	config.KeyRedirectReads:    "With true, clients must follow a 307 and reach every node's URL. The client and the S3 gateway of release 0.6.0 follow none.",

@@ -16,7 +16,7 @@ var (
 	sharedKeys = []string{
 		"delete.erase_within", "heat.half_life", "heat.max_storage_ratio", "http.access_log_sampling", config.KeyCacheMaxAge,
 		config.KeyDrainPeriod, config.KeyRedirectReads, config.KeyLogLevel, config.KeyRepairDelay, config.KeyScrubInterval, config.KeyUploadMaxBytes,
-		config.KeyHeadBytes, config.KeyHeadRegions, config.KeyCallbackURL, "upload.resumable_lifetime",
+		config.KeyHeadBytes, config.KeyHeadRegions, config.KeyCallbackURL, "upload.resumable_lifetime", config.KeyDeleteRetention,
 	}
 	// sizedKeys follow a machine's memory and disks.
 	sizedKeys = []string{config.KeyCacheMemoryBytes, "http.max_connections", config.KeyRepairRate, "upload.resumable_max_bytes", "upload.resumable_max_count"}

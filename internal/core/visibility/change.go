@@ -35,14 +35,6 @@ type Change struct {
 	ReadBallot      Ballot
 }
 
-// Clocks holds what the voters of a prepare have said of the time.
-type Clocks struct {
-	// LatestUnixMillis is the latest of the regions' median clocks. A retention starts then.
-	LatestUnixMillis int64
-	// AgreedUnixMillis is a time that the median clocks of two regions have reached.
-	AgreedUnixMillis int64
-}
-
 // ApplyChange returns the value that a request with ballot proposes after its prepare has returned prepared.
 // The error is nil or ErrSuperseded, and the value must be written in both cases.
 func ApplyChange(prepared Record, change Change, ballot Ballot, clocks Clocks) (Value, error) {
@@ -52,7 +44,7 @@ func ApplyChange(prepared Record, change Change, ballot Ballot, clocks Clocks) (
 	}
 	next := current // Guard: ChangeKeepsOtherField.
 	var fieldBallot Ballot
-	switch change.Operation {
+	switch change.Operation { // Guards: UnchangedFieldGetsBallot, SupersededFieldGetsBallot.
 	case Block, Unblock:
 		fieldBallot, next.BlockBallot = current.BlockBallot, ballot
 		next.IsBlocked = change.Operation == Block
@@ -70,7 +62,7 @@ func ApplyChange(prepared Record, change Change, ballot Ballot, clocks Clocks) (
 	}
 	// If the field has its value already, the later request may be another copy of this one.
 	isChanged := next.IsBlocked != current.IsBlocked || next.IsDeleted() != current.IsDeleted()
-	if change.HasPrecondition && fieldBallot > change.ReadBallot && isChanged { // Guard: PreconditionChecksFieldBallot.
+	if change.HasPrecondition && fieldBallot > change.ReadBallot && isChanged { // Guard: PreconditionIsPerField.
 		return current, ErrSuperseded
 	}
 	return next, nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -63,4 +64,41 @@ func DecodeRecord(data []byte) (Record, error) {
 		*field = int64(binary.LittleEndian.Uint64(data[videoid.EncodedBytes+1+8*index:]))
 	}
 	return record, nil
+}
+
+// A stored list of records is:
+//
+//	format      uint8, 1
+//	generation  uint64
+//	records     RecordBytes each
+//
+// Its file has a checksum.
+const (
+	listFormat      = 1
+	listHeaderBytes = 1 + 8
+)
+
+// EncodeList returns the stored form of records. generation tells a later list from an earlier one.
+func EncodeList(generation uint64, records []Record) []byte {
+	data := append(make([]byte, 0, listHeaderBytes+len(records)*RecordBytes), listFormat)
+	data = binary.LittleEndian.AppendUint64(data, generation)
+	for _, record := range records {
+		data = AppendRecord(data, record)
+	}
+	return data
+}
+
+// DecodeList reverses EncodeList.
+func DecodeList(data []byte) (generation uint64, records []Record, err error) {
+	if len(data) < listHeaderBytes || (len(data)-listHeaderBytes)%RecordBytes != 0 {
+		return 0, nil, fmt.Errorf("%w: length=%d headerBytes=%d recordBytes=%d", ErrInvalidRecords, len(data), listHeaderBytes, RecordBytes)
+	}
+	if data[0] != listFormat {
+		return 0, nil, fmt.Errorf("%w: format=%d expectedFormat=%d", ErrInvalidRecords, data[0], listFormat)
+	}
+	for encoded := range slices.Chunk(data[listHeaderBytes:], RecordBytes) {
+		record, _ := DecodeRecord(encoded) // It has RecordBytes.
+		records = append(records, record)
+	}
+	return binary.LittleEndian.Uint64(data[1:]), records, nil
 }

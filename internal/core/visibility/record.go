@@ -12,9 +12,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-// FormatVersion is the format version of the map from which a cluster takes requests that write records.
-const FormatVersion = 4
-
 // Ballot orders the requests for one video. At most one request gets the votes for a ballot, and none has the ballot 0.
 type Ballot int64
 
@@ -74,7 +71,7 @@ func (record Record) GetAccepted() *Record {
 
 // GetDueUnixMillis returns the time from which an expiry may end the retention of a deleted video.
 func (record Record) GetDueUnixMillis() int64 {
-	return max(record.RetainedUntilUnixMillis, record.SuspendedUntilUnixMillis) // Guard: LostRestoreSuspendsExpiry.
+	return max(record.RetainedUntilUnixMillis, record.SuspendedUntilUnixMillis) // Guard: PrepareReturnsSuspension.
 }
 
 // CanPromise reports whether a candidate with record votes in the prepare of ballot.
@@ -95,6 +92,6 @@ func MergeRecords(left, right Record) Record {
 	}
 	merged.ID = cmp.Or(left.ID, right.ID)
 	merged.PromisedBallot = max(left.PromisedBallot, right.PromisedBallot, merged.AcceptedBallot)
-	merged.SuspendedUntilUnixMillis = max(left.SuspendedUntilUnixMillis, right.SuspendedUntilUnixMillis)
+	merged.SuspendedUntilUnixMillis = max(left.SuspendedUntilUnixMillis, right.SuspendedUntilUnixMillis) // Guard: PullCopiesSuspension.
 	return merged
 }

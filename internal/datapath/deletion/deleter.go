@@ -32,11 +32,23 @@ var ErrNotDurable = errors.New("too few holders stored the deletion to make it d
 
 // Delete returns once the video's tombstone is durable.
 func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
+	return feed.deleteVideo(ctx, wire.PutTombstones, id)
+}
+
+// DeleteRestorable is Delete for a video that a concurrent request may restore. No such request succeeds after it. It does not count
+// the candidates that are catching up, and needs format version 4.
+func (feed *Feed) DeleteRestorable(ctx context.Context, id videoid.ID) error {
+	return feed.deleteVideo(ctx, wire.PurgeVideos, id)
+}
+
+type tombstoneMethod = wire.Method[wire.IDList, wire.StatusList]
+
+func (feed *Feed) deleteVideo(ctx context.Context, method tombstoneMethod, id videoid.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	var failures peer.Failures
 	for range maxAttemptCount {
-		if feed.storeTombstone(ctx, id, &failures) {
+		if feed.storeTombstone(ctx, method, id, &failures) {
 			// The feed ignores later announcements of id, so this node deletes its own fragment here.
 			feed.applyDeletions(&wire.Announcement{IDs: []videoid.ID{id}})
 			return nil
@@ -54,13 +66,13 @@ func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 
 // storeTombstone writes to every candidate, and reports whether the acknowledgements are durable. It then waits
 // for this node's neighbors, so that the announcement outlives a crash of this node and of every holder.
-func (feed *Feed) storeTombstone(ctx context.Context, id videoid.ID, failures *peer.Failures) bool {
+func (feed *Feed) storeTombstone(ctx context.Context, method tombstoneMethod, id videoid.ID, failures *peer.Failures) bool {
 	view := feed.Network.GetView()
 	var stored clustermap.SlotSet
 	var announcements iter.Seq[peer.Reply[wire.Empty]]
 	neighborContext, cancel := context.WithTimeout(ctx, neighborTimeout)
 	defer cancel()
-	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: deleteTimeout}) {
+	for target, status := range peer.WriteFlags(ctx, view, method, []videoid.ID{id}, peer.Options{Timeout: deleteTimeout}) {
 		if failures.SetStatus(view.GetNode(id.GetGroup(), target.Slot), status); status == wire.StatusOK {
 			if stored == 0 { // The first stored tombstone spreads in any case.
 				announcements = feed.announceNow(neighborContext, id)

@@ -24,6 +24,7 @@ const (
 	Upload       Operation = "upload"
 	UploadTarget Operation = "upload_target" // One target left an upload, which may still succeed.
 	Delete       Operation = "delete"
+	Visibility   Operation = "visibility" // A block, an unblock or a restore.
 	Promotion    Operation = "promotion"
 	Demotion     Operation = "demotion"
 	Release      Operation = "release"
@@ -47,7 +48,7 @@ func New(logger *slog.Logger, registerer prometheus.Registerer) *Log {
 		Name: "coralreel_operation_failures_total", Help: "Failed operations on one video, by operation and reason.",
 	}, []string{"operation", "reason"})
 	// A node without failures exports 0 for each operation, instead of no series.
-	for _, operation := range []Operation{Upload, UploadTarget, Delete, Promotion, Demotion, Release} {
+	for _, operation := range []Operation{Upload, UploadTarget, Delete, Visibility, Promotion, Demotion, Release} {
 		counts.WithLabelValues(string(operation), wire.StatusFailed.String())
 	}
 	return &Log{logger: logger, counts: counts}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -95,7 +94,7 @@ func (set *shardSet) addResults(ranges []wire.ShardRange, results []wire.ShardRe
 // getShardGeneration returns the generation of a range from machine.shards. Only candidates have visibility records, so
 // the range is stale unless one of them has reported that the video is visible.
 func (machine *Machine) getShardGeneration() cache.Generation {
-	if !machine.shards.isVisible && machine.clusterMap.AllowsFormat(visibility.FormatVersion) { // Guard: FragmentsAloneAreStale.
+	if !machine.shards.isVisible && machine.clusterMap.AllowsFormat(clustermap.FormatVersion4) { // Guard: FragmentsAloneAreStale.
 		return cache.StaleGeneration
 	}
 	return machine.shards.generation

@@ -13,17 +13,7 @@ import (
 
 // HoldsCandidateSlot reports whether this node is the current or the previous holder of one of a group's candidate slots.
 // Both keep the group's visibility records up to date, so that a move costs reads no lookup.
-func HoldsCandidateSlot(view peer.View, group uint32) bool {
-	if !view.HasGroup(group) {
-		return false
-	}
-	for _, slot := range view.Groups[group].GetSlotsInRegion(view.Region)[:clustermap.CandidateCount] {
-		if slot.Node == view.Self || slot.Previous == view.Self {
-			return true
-		}
-	}
-	return false
-}
+func HoldsCandidateSlot(view peer.View, group uint32) bool { return view.IsCandidate(group, view.Self) }
 
 // getFreshness must precede the read of a shard or a head that it describes.
 func (local *Store) getFreshness(id videoid.ID) wire.Freshness {
@@ -35,7 +25,7 @@ func (local *Store) getFreshness(id videoid.ID) wire.Freshness {
 
 // MayBeHidden reports whether a gateway needs a lookup before it serves this node's replica of the video.
 func (local *Store) MayBeHidden(id videoid.ID) bool {
-	needsCandidate := local.Network.GetView().AllowsFormat(visibility.FormatVersion)
+	needsCandidate := local.Network.GetView().AllowsFormat(clustermap.FormatVersion4)
 	freshness := local.assessVisibility(id)
 	return freshness == wire.FreshnessStale || needsCandidate && freshness != wire.FreshnessVisible
 }
@@ -47,7 +37,7 @@ func (local *Store) assessVisibility(id videoid.ID) wire.Freshness {
 	switch {
 	case local.getVisibility(id).IsHidden(): // Guards: ResponseCarriesRecord, HolderAnswersNoDeletion.
 		return wire.FreshnessStale
-	case view.AllowsFormat(visibility.FormatVersion) && hasRecords:
+	case view.AllowsFormat(clustermap.FormatVersion4) && hasRecords:
 		return wire.FreshnessVisible
 	}
 	return wire.FreshnessCurrent

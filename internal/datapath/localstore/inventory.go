@@ -29,6 +29,7 @@ func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 		CommitMarkers: local.GetDigest(group, blobstore.KindCommitMarker),
 		Fragments:     local.GetDigest(group, blobstore.KindFragment),
 		Pins:          local.GetPinDigest(group),
+		Visibility:    local.GetVisibilityDigest(group),
 		HasRecentLoss: now.Sub(*local.lostAt.Load()) < InFlightWindow,
 	}
 	if summary.Tombstones.Count > 0 {

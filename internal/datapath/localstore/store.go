@@ -55,6 +55,8 @@ type Options struct {
 	OnSuperseded func()
 	// GetPinDigest returns wire.Summary.Pins.
 	GetPinDigest func(group uint32) wire.Digest
+	// GetVisibilityDigest returns wire.Summary.Visibility.
+	GetVisibilityDigest func(group uint32) wire.Digest
 }
 
 // Store guards the records of one node. It is safe for concurrent use.
@@ -112,6 +114,7 @@ func Open(options Options) (*Store, error) {
 	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)
 	peer.Handle(options.Network, wire.PutCommitMarkers, local.handlePutCommitMarkers)
 	peer.Handle(options.Network, wire.PutTombstones, local.handlePutTombstones)
+	peer.Handle(options.Network, wire.PurgeVideos, local.handlePurgeVideos)
 	peer.Handle(options.Network, wire.FindBytes, local.handleFindBytes)
 	peer.Handle(options.Network, wire.Inspect, local.handleInspect)
 	peer.Handle(options.Network, wire.ReadTombstones, local.handleReadTombstones)
@@ -215,6 +218,12 @@ func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
 // node's drop.
 func (local *Store) getReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	return translateEntry(local.Blobs.GetReplicaEntry(id))
+}
+
+// HasTombstone reports whether this node has stored a video's tombstone. It does no I/O.
+func (local *Store) HasTombstone(id videoid.ID) bool {
+	entry, err := local.Blobs.GetReplicaEntry(id)
+	return err == nil && entry.IsDeleted
 }
 
 // GetFragmentKey returns the store key of a fragment.

@@ -142,6 +142,18 @@ func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, r
 	return local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }
 
+// handlePurgeVideos counts only once this node has caught up, which gives the other candidates its map. Until then, a restore
+// under an older map could get its votes from the previous holder and others without the tombstone.
+func (local *Store) handlePurgeVideos(ctx context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
+	response, err := local.handlePutTombstones(ctx, origin, request)
+	for index, id := range request.IDs {
+		if err == nil && response.Statuses[index] == wire.StatusOK && !local.Groups.IsSynced(id.GetGroup()) { // Guard: PurgeCountsOnlySynced.
+			response.Statuses[index] = wire.StatusNotReady
+		}
+	}
+	return response, err
+}
+
 func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, request *wire.PutFragmentsRequest) (*wire.StatusList, error) {
 	defer request.Release()
 	if len(request.Fragments) == 0 {

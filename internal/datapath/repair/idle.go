@@ -59,7 +59,10 @@ func (repairer *Repairer) skipRound(state *idleState) bool {
 func isBehind(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex, summary, other wire.Summary) bool {
 	slot, isHolder := clusterMap.FindSlot(group, node)
 	lacksFlags := summary.Tombstones.Count < other.Tombstones.Count || summary.CommitMarkers.Count < other.CommitMarkers.Count ||
-		summary.Pins.Count <= other.Pins.Count && summary.Pins != other.Pins
+		mayLackRecords(summary.Pins, other.Pins) || mayLackRecords(summary.Visibility, other.Visibility)
 	return isHolder && (needsComparison(summary.Fragments, other.CommitMarkers) ||
 		clusterMap.GetCandidateSlots(group).Has(slot) && lacksFlags || clusterMap.GetPrimarySlots(group).Has(slot) && summary.Hot.Count < other.Hot.Count)
 }
+
+// mayLackRecords compares the digests of two tables whose records change.
+func mayLackRecords(own, other wire.Digest) bool { return own.Count <= other.Count && own != other }

@@ -1,7 +1,7 @@
 // Package repair brings one node's records in line with the cluster map and with its peers.
 //
 // Each node repairs itself: it compares inventory digests with its groups' replica candidates, and
-// pulls tombstones and pins, then commit markers, then the replicas and fragments that it lacks. It hands
+// pulls tombstones, pins and visibility records, then commit markers, then the replicas and fragments that it lacks. It hands
 // off records of slots that it no longer holds, and scrubs the rest. There is no coordinator, so
 // records bypass a cut link through the third region, and no node waits for another's repair.
 //
@@ -36,6 +36,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/partialsum"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
+	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -46,6 +47,7 @@ type Options struct {
 	Network    *peer.Network
 	Local      *localstore.Store
 	Pins       *pinstore.Store
+	Visibility *visibilitystore.Store
 	Freshness  *freshness.Tracker
 	Replicator *replicate.Replicator
 	Pacer      *admission.Pacer

@@ -94,9 +94,9 @@ func (repairer *Repairer) hasLiveRecords(group uint32) bool {
 	return summary.Fragments.Count+summary.CommitMarkers.Count+summary.HotCount > 0
 }
 
-// pullPins pulls the pin records of the nodes in pulled, and removes each node for which that fails. A quorum of the
-// remaining nodes has then given this node every acknowledged pin, as well as every tombstone.
-func (repairer *Repairer) pullPins(ctx context.Context, round *summaryRound, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) {
+// pullRecords pulls the pins and the visibility records of the nodes in pulled, and removes each node for which that fails. A quorum of the
+// remaining nodes has then given this node every acknowledged one, as well as every tombstone.
+func (repairer *Repairer) pullRecords(ctx context.Context, round *summaryRound, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) {
 	sources := round.answers[group]
 	errs := make([]error, len(sources))
 	var pulls sync.WaitGroup
@@ -104,6 +104,9 @@ func (repairer *Repairer) pullPins(ctx context.Context, round *summaryRound, gro
 		if _, isPulled := pulled[source.node]; isPulled {
 			pulls.Go(func() {
 				errs[index] = repairer.Pins.PullRecords(ctx, round.view, group, source.node, source.summary.Pins)
+				if errs[index] == nil {
+					errs[index] = repairer.Visibility.PullRecords(ctx, round.view, group, source.node, source.summary)
+				}
 			})
 		}
 		// Local nodes come first and one at a time, so most records are sent once. Remote ones then share one round trip.

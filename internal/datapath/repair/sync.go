@@ -41,27 +41,39 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	}
 	observation := repairer.Local.Groups.StartObservation(view)
 	current := repairer.collectSummaries(ctx, view, repairer.listGroups(view))
-	hasQuorum := make([]bool, len(current.groups))
+	hasQuorum, hasQuorumOfOthers := make([]bool, len(current.groups)), make([]bool, len(current.groups))
 	var pulls errgroup.Group
 	pulls.SetLimit(maxConcurrentGroups)
 	for index, group := range current.groups {
 		pulls.Go(func() error {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
 			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ wire.Summary) bool { return checked.isSilent[node] })
-			repairer.pullPins(ctx, current, group, pulled)
+			repairer.pullRecords(ctx, current, group, pulled)
 			hasQuorum[index] = HasTombstoneQuorum(view.Map, group, pulled)
+			hasQuorumOfOthers[index] = hasQuorum[index] && repairer.checkLostVotes(view, group, pulled)
 			return nil
 		})
 	}
 	_ = pulls.Wait() // Each outcome is in hasQuorum.
-	var pulledGroups []uint32
+	var pulledGroups, votingGroups []uint32
 	for index, group := range current.groups {
 		// A quorum counts only if no peer reported the slot list as stale. A quorum of former candidates may share no
 		// node with the candidates that acknowledged a tombstone.
 		if hasQuorum[index] && !current.isStale[group] && !checked.isStale[group] {
 			pulledGroups = append(pulledGroups, group)
+			if hasQuorumOfOthers[index] {
+				votingGroups = append(votingGroups, group)
+			}
 		}
 	}
+	// A synced slot keeps its claim across a restart, so its visibility records must be saved first.
+	isUnsynced := func(group uint32) bool {
+		return view.HoldsSlotIn(group, view.GetCandidateSlots(group)) && !repairer.Local.Groups.IsSynced(group)
+	}
+	if slices.ContainsFunc(pulledGroups, isUnsynced) && repairer.Visibility.SaveRecords(ctx) != nil { // Guard: SyncFollowsSave.
+		pulledGroups = slices.DeleteFunc(pulledGroups, isUnsynced)
+	}
+	repairer.Visibility.RecordRound(current.takenAt, votingGroups)
 	repairer.Freshness.UpdateState(func(state *freshness.State) { state.RecordTombstoneRound(generation, pulledGroups) })
 	observation.MarkReady(slices.DeleteFunc(pulledGroups, repairer.Local.Groups.IsReady))
 	repairer.latestRound.Store(current)
@@ -74,6 +86,23 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		}
 	}
 	return unreadyCount
+}
+
+// checkLostVotes follows a round with a tombstone quorum. It reports whether that holds without this node, which may have lost votes.
+// If this node is catching up and no read quorum is left, a restore may be lost, so it suspends the group's expiries.
+func (repairer *Repairer) checkLostVotes(view peer.View, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) (hasQuorumOfOthers bool) {
+	if !view.HoldsSlotIn(group, view.GetCandidateSlots(group)) {
+		return false
+	}
+	if own, isPulled := pulled[view.Self]; isPulled {
+		own.IsSynced = false
+		pulled[view.Self] = own
+	}
+	missing, _ := findMissingSlots(view.Map, group, pulled, func(summary wire.Summary) bool { return summary.IsSynced })
+	if !repairer.Local.Groups.IsSynced(group) && !view.IsWithinFaultBudget(group, missing) { // Guard: RoundWithoutQuorumSuspends.
+		repairer.Visibility.SuspendExpiries(group)
+	}
+	return HasTombstoneQuorum(view.Map, group, pulled)
 }
 
 // pullTombstones returns the summaries of the nodes whose tombstones this node now has.
@@ -119,7 +148,15 @@ func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clu
 // tells whether a node has all that its slot acknowledged. A record survives the loss of any region plus two machines, so it is
 // enough that no more than those are missing.
 func hasRecordQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary, isComplete func(wire.Summary) bool) bool {
-	var missing, hidden clustermap.SlotSet
+	missing, hidden := findMissingSlots(clusterMap, group, summaries, isComplete)
+	// A silent node or an absent volume may hide records. Without either, none exists elsewhere, even if missing
+	// exceeds the fault budget.
+	return hidden == 0 || clusterMap.IsWithinFaultBudget(group, missing)
+}
+
+// findMissingSlots returns the candidate slots without a complete answer in summaries, and those of them that may hide records.
+func findMissingSlots(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary, isComplete func(wire.Summary) bool,
+) (missing, hidden clustermap.SlotSet) {
 	for slot := range clusterMap.GetCandidateSlots(group).All() {
 		holders := clusterMap.Groups[group].Slots[slot]
 		current, hasAnswered := summaries[holders.Node]
@@ -134,7 +171,5 @@ func hasRecordQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clu
 			hidden = hidden.With(slot)
 		}
 	}
-	// A silent node or an absent volume may hide records. Without either, none exists elsewhere, even if missing
-	// exceeds the fault budget.
-	return hidden == 0 || clusterMap.IsWithinFaultBudget(group, missing)
+	return missing, hidden
 }

@@ -102,7 +102,7 @@ type Repair struct {
 type Scrub struct{ Interval time.Duration }
 
 // Delete configures the erasure of deleted videos.
-type Delete struct{ EraseWithin time.Duration }
+type Delete struct{ EraseWithin, Retention time.Duration }
 
 // Upload configures the limits of uploads, and their callback.
 type Upload struct {

@@ -25,6 +25,7 @@ const (
 // The live keys, which a running process can change.
 const (
 	KeyCacheMemoryBytes = "cache.memory_bytes"
+	KeyDeleteRetention  = "delete.retention"
 	KeyCacheMaxAge      = "http.cache_max_age"
 	KeyDrainPeriod      = "http.drain_period"
 	KeyRedirectReads    = "http.redirect_reads"
@@ -41,8 +42,8 @@ const (
 // ListLiveKeys returns the live keys in ascending order.
 func ListLiveKeys() []string {
 	return []string{
-		KeyCacheMemoryBytes, KeyCacheMaxAge, KeyDrainPeriod, KeyRedirectReads, KeyLogLevel, KeyRepairRate, KeyRepairDelay, KeyScrubInterval,
-		KeyHeadBytes, KeyHeadRegions, KeyCallbackURL, KeyUploadMaxBytes,
+		KeyCacheMemoryBytes, KeyDeleteRetention, KeyCacheMaxAge, KeyDrainPeriod, KeyRedirectReads, KeyLogLevel, KeyRepairRate, KeyRepairDelay,
+		KeyScrubInterval, KeyHeadBytes, KeyHeadRegions, KeyCallbackURL, KeyUploadMaxBytes,
 	}
 }
 

@@ -52,6 +52,7 @@ func (c *Config) getFields() map[string]field {
 		KeyRepairDelay:                      bindField(&c.Repair.Delay, newDurationParser(time.Millisecond)),
 		KeyRepairRate:                       bindRate(&c.Repair.BytesPerSecond),
 		KeyScrubInterval:                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
+		KeyDeleteRetention:                  bindField(&c.Delete.Retention, newDurationParser(0)),
 		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		KeyUploadMaxBytes:                   bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),
 		KeyCallbackURL:                      bindField(&c.Upload.CallbackURL, parseCallbackURL),

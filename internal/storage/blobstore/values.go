@@ -22,6 +22,8 @@ const (
 	ScrubValueName = "scrub"
 	// PinLevelValuePrefix starts the name of each level of the pin table.
 	PinLevelValuePrefix = "pins-"
+	// VisibilityValuePrefix starts the name of each file of the visibility records. Their owner detects an older version of one.
+	VisibilityValuePrefix = "visibility-"
 )
 
 // dependsOnRecords reports whether a loss of records voids the named value. The exceptions claim nothing about
@@ -37,7 +39,7 @@ func isSnapshot(name string) bool { return slices.Contains(listSnapshotNames(), 
 
 // hasOwnFile reports whether the named value is stored in value files, and not in the state file.
 func hasOwnFile(name string) bool {
-	return isSnapshot(name) || strings.HasPrefix(name, PinLevelValuePrefix)
+	return isSnapshot(name) || strings.HasPrefix(name, PinLevelValuePrefix) || strings.HasPrefix(name, VisibilityValuePrefix)
 }
 
 // DeleteDependentValues removes the values that a loss of records voids.

@@ -52,7 +52,8 @@ type verification struct {
 func isQuorumMethod(method uint8) bool {
 	switch method {
 	case uint8(wire.WriteReplica), uint8(wire.PutTombstones), uint8(wire.WritePins),
-		uint8(wire.ReadTombstones), uint8(wire.ReadPins), uint8(wire.ListVideos), uint8(wire.FindBytes):
+		uint8(wire.ReadTombstones), uint8(wire.ReadPins), uint8(wire.ListVideos), uint8(wire.FindBytes),
+		uint8(wire.PrepareVisibility), uint8(wire.AcceptVisibility), uint8(wire.ReadVisibility), uint8(wire.PurgeVideos):
 		return true
 	}
 	return false

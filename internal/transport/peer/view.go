@@ -150,6 +150,19 @@ func (view View) GetNode(group uint32, slot int) clustermap.NodeIndex {
 	return view.Groups[group].Slots[slot].Node
 }
 
+// IsCandidate reports whether node is the current or the previous holder of a candidate slot of group.
+func (view View) IsCandidate(group uint32, node clustermap.NodeIndex) bool {
+	if !view.HasGroup(group) {
+		return false
+	}
+	for _, slot := range view.Groups[group].GetSlotsInRegion(view.Nodes[node].Region)[:clustermap.CandidateCount] {
+		if slot.Node == node || slot.Previous == node {
+			return true
+		}
+	}
+	return false
+}
+
 // HoldsSlotIn reports whether this node is the current holder of one of slots.
 func (view View) HoldsSlotIn(group uint32, slots clustermap.SlotSet) bool {
 	if !view.HasGroup(group) {

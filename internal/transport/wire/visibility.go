@@ -22,6 +22,8 @@ const (
 	// ReadVisibility returns a candidate's records, and is no vote.
 	ReadVisibility Method[IDList, VisibilityVotes]                 = 67
 	PullVisibility Method[PullVisibilityRequest, PulledVisibility] = 68
+	// PurgeVideos is PutTombstones, but a candidate that is not synced answers StatusNotReady after its write.
+	PurgeVideos Method[IDList, StatusList] = 69
 )
 
 // VisibilityRecords is a batch of records.
@@ -55,6 +57,7 @@ type PullVisibilityRequest struct {
 
 // PulledVisibility answers a PullVisibilityRequest.
 type PulledVisibility struct {
-	Records []visibility.Record // Ascending by ID, with their promises.
-	HasMore bool
+	Records  []visibility.Record // Ascending by ID, with their promises.
+	HasMore  bool
+	IsSynced bool // As in Summary.
 }

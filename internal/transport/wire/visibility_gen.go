@@ -97,8 +97,8 @@ func (z *PullVisibilityRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PulledVisibility) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		o, err = (*encodedRecord)(&z.Records[za0001]).MarshalMsg(o)
@@ -108,6 +108,7 @@ func (z *PulledVisibility) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasMore)
+	o = msgp.AppendBool(o, z.IsSynced)
 	return
 }
 
@@ -153,6 +154,14 @@ func (z *PulledVisibility) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSynced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSynced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -171,7 +180,7 @@ func (z *PulledVisibility) Msgsize() (s int) {
 	for za0001 := range z.Records {
 		s += (*encodedRecord)(&z.Records[za0001]).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

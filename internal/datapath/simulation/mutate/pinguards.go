@@ -5,12 +5,12 @@ func listPinGuards() []guard {
 	return []guard{
 		{
 			"a pin request reads a read quorum", quorumPath,
-			"isQuorum: isReadQuorum,", "isQuorum: func(_ *clustermap.Map, _ uint32, slots clustermap.SlotSet) bool { return slots.Count() >= 4 },",
+			"isQuorum: (*clustermap.Map).IsReadQuorum,", "isQuorum: func(_ *clustermap.Map, _ uint32, slots clustermap.SlotSet) bool { return slots.Count() >= 4 },",
 			"TestDemotionExceedsVersionThatOnlySlowCandidatesKnow",
 		},
 		{
 			"a pin request needs a durable write", quorumPath,
-			"(*clustermap.Map).AreReplicasDurable", "isReadQuorum",
+			"(*clustermap.Map).AreReplicasDurable", "(*clustermap.Map).IsReadQuorum",
 			"TestRequestWithoutQuorumMovesNoReplica",
 		},
 		{

@@ -3,7 +3,6 @@ package pinstore
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -17,11 +16,6 @@ import (
 type pullSource struct {
 	group uint32
 	node  clustermap.NodeIndex
-}
-
-// isCandidate reports whether node is the current or the previous holder of a candidate slot.
-func isCandidate(view peer.View, group uint32, node clustermap.NodeIndex) bool {
-	return view.HasGroup(group) && slices.Contains(view.GetHolders(group, view.GetCandidateSlots(group)), node)
 }
 
 // GetDigest returns the digest of a group's records, for wire.Summary.
@@ -43,7 +37,7 @@ func (store *Store) getBucketDigestsLocked(group uint32) (digests [videoid.Bucke
 // if either is no candidate. It does not wait for the save: a full disk must not keep a group from being served,
 // and the pull is repeated after a restart.
 func (store *Store) PullRecords(ctx context.Context, view peer.View, group uint32, node clustermap.NodeIndex, digest wire.Digest) error {
-	if digest.Count == 0 || !view.HoldsSlotIn(group, view.GetCandidateSlots(group)) || !isCandidate(view, group, node) {
+	if digest.Count == 0 || !view.HoldsSlotIn(group, view.GetCandidateSlots(group)) || !view.IsCandidate(group, node) {
 		return nil
 	}
 	source := pullSource{group, node}
@@ -85,7 +79,7 @@ func (store *Store) handlePull(_ context.Context, _ peer.Origin, request *wire.P
 	evictedExpiry := store.table.GetEvictedExpiry()
 	store.mutex.Unlock()
 	// A former candidate may have removed the records of the digest that the caller has seen.
-	if view := store.Network.GetView(); !isCandidate(view, request.Group, view.Self) {
+	if view := store.Network.GetView(); !view.IsCandidate(request.Group, view.Self) {
 		return nil, fmt.Errorf("pull pins: group=%d: %w", request.Group, wire.ErrStale)
 	}
 	return &wire.PulledPins{List: pin.EncodeList(list), EvictedExpiry: evictedExpiry}, nil

@@ -128,7 +128,7 @@ func (store *Store) readRecords(
 				return response.States
 			},
 		},
-		isQuorum: isReadQuorum,
+		isQuorum: (*clustermap.Map).IsReadQuorum,
 		failure:  ErrNoReadQuorum,
 		acceptResult: func(index int, state wire.PinState) error {
 			list, err := pin.DecodeList(state.List, store.region)
@@ -140,11 +140,6 @@ func (store *Store) readRecords(
 		},
 	}.callCandidates(ctx, store.Network, errs)
 	return records, highestVersions
-}
-
-// isReadQuorum reports whether slots include one of every set of candidates that satisfies the durability rule.
-func isReadQuorum(clusterMap *clustermap.Map, group uint32, slots clustermap.SlotSet) bool {
-	return clusterMap.IsWithinFaultBudget(group, clusterMap.GetCandidateSlots(group)&^slots)
 }
 
 func (store *Store) writeRecords(ctx context.Context, ids []videoid.ID, outcomes []Outcome, errs []error) {

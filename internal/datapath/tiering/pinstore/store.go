@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/heat"
 	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/levels"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -47,13 +48,12 @@ type Store struct {
 	region      int
 	onChange    func(pin.Key, pin.Entry)
 	saveTrigger wait.Trigger
-	writer      levelWriter
+	writer      *levels.Writer[pin.Key]
+	// hasRegionalValue is true until a level has replaced the value that releases up to 0.4.0 store. The writer owns it.
+	hasRegionalValue bool
 
 	mutex sync.Mutex
 	table *pin.Table
-	// changedKeys holds the videos whose records have changed since the last save began.
-	changedKeys keySet
-	revision    uint64 // Counts the changes that need a save.
 	// pulledDigests holds each peer's digest at the last pull. The table has merged all records of that digest.
 	pulledDigests map[pullSource]wire.Digest
 	// evictedExpiries holds each peer's pin.Table.GetEvictedExpiry at the last pull.
@@ -63,10 +63,11 @@ type Store struct {
 // Open loads the records, and registers the store's handlers.
 func Open(options Options) *Store {
 	store := &Store{
-		Options: options, region: options.Network.GetView().Region, saveTrigger: wait.NewTrigger(), writer: newLevelWriter(),
-		table: pin.NewTable(pin.MaxRecordCount), changedKeys: keySet{}, pulledDigests: map[pullSource]wire.Digest{},
+		Options: options, region: options.Network.GetView().Region, saveTrigger: wait.NewTrigger(),
+		table: pin.NewTable(pin.MaxRecordCount), pulledDigests: map[pullSource]wire.Digest{},
 		evictedExpiries: map[clustermap.NodeIndex]uint32{},
 	}
+	store.writer = levels.NewWriter(store.writeLevel)
 	store.loadRecords()
 	peer.Handle(options.Network, wire.ReadPins, store.handleRead)
 	peer.Handle(options.Network, wire.WritePins, store.handleWrite)
@@ -222,15 +223,14 @@ func (store *Store) updateTable(update func(mergeRecord func(pin.Record))) {
 	update(func(record pin.Record) {
 		previous, merged := store.table.MergeRecord(record, now)
 		if merged != previous {
-			store.changedKeys[merged.Key] = struct{}{}
-			store.revision++
+			store.writer.MarkChanged(merged.Key)
 		}
 		if merged.Regions[store.region] != previous.Regions[store.region] {
 			changedRecords = append(changedRecords, merged)
 		}
 	})
 	if store.table.GetVersionFloor() != previousFloor {
-		store.revision++
+		store.writer.MarkChanged()
 	}
 	store.mutex.Unlock()
 	for _, record := range changedRecords {
@@ -248,7 +248,7 @@ func (store *Store) removeObsoleteRecords() {
 	view := store.Network.GetView()
 	formerGroups := slices.DeleteFunc(store.table.ListGroups(), func(group uint32) bool {
 		_, hasReplicas := slices.BinarySearch(replicaGroups, group)
-		return hasReplicas || !view.HasGroup(group) || isCandidate(view, group, view.Self)
+		return hasReplicas || !view.HasGroup(group) || view.IsCandidate(group, view.Self)
 	})
 	store.table.RemoveExpired(time.Now())
 	store.table.RemoveGroups(formerGroups)
