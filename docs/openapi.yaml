@@ -104,6 +104,7 @@ paths:
         "410": {$ref: "#/components/responses/Deleted"}
         "412": {description: If-Match does not list the ETag, content: *problem}
         "416": {description: No range is satisfiable, headers: {Content-Range: {required: true, schema: {type: string}}}, content: *problem}
+        "451": {$ref: "#/components/responses/Blocked"}
         "503": {$ref: "#/components/responses/Unavailable"}
     head:
       operationId: describeVideo
@@ -116,21 +117,25 @@ paths:
         "404": {description: This cluster never issued the ID}
         "410": {description: The video was deleted}
         "412": {description: If-Match does not list the ETag}
+        "451": {description: The video is blocked}
         "503": {description: The video's holders are out of reach}
     delete:
       operationId: deleteVideo
       tags: [video]
-      summary: Delete a video permanently
+      summary: Delete a video, permanently unless the cluster has a delete.retention
       description: It is idempotent. A request that got 503 may still take effect.
       security: [{deleteToken: []}, {gatewayToken: []}, {adminToken: []}]
       parameters:
         - {name: force_s3, in: query, description: Lets a delete or admin token delete a video of the S3 gateway, schema: {type: boolean, default: false}}
+        - {name: purge, in: query, description: "Deletes the video permanently, whatever delete.retention is", schema: {type: boolean, default: false}}
+        - {name: If-Match, in: header, description: "The video's ETag, or that of its state, which only a delete with a retention evaluates", schema: {type: string}}
       responses:
-        "204": {description: "The tombstone is durable, and every connected node answers 410 within 5 s, or 503 while it cannot know"}
+        "204": {description: "The deletion is durable, and every connected node answers 410 within 5 s, or 503 while it cannot know"}
+        "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
-        "409": {description: "The video belongs to the S3 gateway, and the request has neither its token nor force_s3", content: *problem}
-        "412": {description: "If-Match does not list the ETag, or If-None-Match does", content: *problem}
+        "409": {description: "The video belongs to the S3 gateway, and the request has neither its token nor force_s3. Or delete.retention is set, and the upgrade is not finalized", content: *problem}
+        "412": {description: "If-Match does not list the ETag, If-None-Match does, or the video was restored after the state in If-Match", content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
     put:
       operationId: importVideo
@@ -151,6 +156,117 @@ paths:
         "415": {description: The body is a multipart form or is encoded, content: *problem}
         "422": {description: The placement group is beyond the first 65536, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/videos/{id}/block:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    put:
+      operationId: blockVideo
+      tags: [video]
+      summary: Make the reads of a video get 451, and keep its bytes
+      security: &changeSecurity [{deleteToken: []}, {adminToken: []}]
+      parameters: &changeParameters
+        - {name: If-Match, in: header, description: The ETag of the video's state, schema: {type: string}, example: '"state-0"'}
+      responses: &changeResponses
+        "204":
+          description: The change is durable, and every connected node follows it within 5 s
+          headers: &stateHeaders {ETag: {required: true, description: That of the video's state, schema: {type: string}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: "The upgrade is not finalized, or a block names a part of the S3 gateway's index", content: *problem}
+        "410": &purged {description: The video is purged, content: *problem}
+        "412": {description: A request after the state in If-Match has set the field to the opposite value, headers: *stateHeaders, content: *problem}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: unblockVideo
+      tags: [video]
+      summary: End the block of a video
+      security: *changeSecurity
+      parameters: *changeParameters
+      responses: *changeResponses
+
+  /v1/videos/{id}/restore:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    post:
+      operationId: restoreVideo
+      tags: [video]
+      summary: Undo the deletion of a video within its retention, but no block
+      security: *changeSecurity
+      parameters: *changeParameters
+      responses: *changeResponses
+
+  /v1/videos/{id}/state:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    get:
+      operationId: getVideoState
+      tags: [video]
+      summary: Ask a quorum whether a video is blocked, or deleted with a retention
+      security: &stateSecurity [{deleteToken: []}, {listToken: []}, {adminToken: []}]
+      responses:
+        "200":
+          description: The state
+          headers: *stateHeaders
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [etag, blocked]
+                properties: {etag: {type: string}, blocked: {type: boolean}, deleted_at: &stateTime {type: string, format: date-time}, retained_until: *stateTime}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: The upgrade is not finalized, content: *problem}
+        "410": *purged
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restores:
+    post:
+      operationId: restoreVideos
+      tags: [video]
+      summary: Restore up to 1000 videos
+      security: *changeSecurity
+      requestBody: &batchBody
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+                if_match: {type: array, description: "The If-Match of each restore, or an empty string", items: {type: string}}
+      responses: &batchResponses
+        "200":
+          description: For each ID, the status of a request for only that video, and its state or the error
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [videos]
+                properties:
+                  videos:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, status]
+                      properties:
+                        id: {type: string}
+                        status: {type: integer}
+                        error: {type: string}
+                        etag: {type: string}
+                        blocked: {type: boolean}
+                        deleted_at: *stateTime
+                        retained_until: *stateTime
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /v1/video-states:
+    post:
+      operationId: getVideoStates
+      tags: [video]
+      summary: Get the states of up to 1000 videos
+      security: *stateSecurity
+      requestBody: *batchBody
+      responses: *batchResponses
 
   /v1/tombstones:
     get:
@@ -187,6 +303,7 @@ paths:
         "200": {description: "The digests, or nothing for a video of one chunk", headers: {Cache-Control: *immutable}, content: {application/octet-stream: *binary}}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}
+        "451": {$ref: "#/components/responses/Blocked"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/videos/{id}/verification:
@@ -400,6 +517,7 @@ paths:
         "307": *redirect
         "401": {description: The URL is invalid or has expired, content: *problem}
         "410": {$ref: "#/components/responses/Deleted"}
+        "451": {$ref: "#/components/responses/Blocked"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/videos/{id}/release:
@@ -414,6 +532,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}
+        "451": {$ref: "#/components/responses/Blocked"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/videos/{id}/confirmation:
@@ -776,6 +895,7 @@ paths:
                   properties:
                     stripe.width: {type: integer, minimum: 3, maximum: 21}
                     cache.memory_bytes: &settingValue {nullable: true, description: "A string, an integer or a boolean as in the configuration file, or null to unset the key"}
+                    delete.retention: *settingValue
                     http.cache_max_age: *settingValue
                     http.drain_period: *settingValue
                     http.redirect_reads: *settingValue
@@ -887,6 +1007,7 @@ components:
     BadRequest: {description: The request or its body is invalid, headers: {Cache-Control: &noStore {required: true, schema: {type: string, enum: [no-store]}}}, content: *problem}
     Unauthorized: {description: The token is missing or wrong, headers: {Cache-Control: *noStore, WWW-Authenticate: {required: true, schema: {type: string}}}, content: *problem}
     NotFound: {description: This cluster never issued the ID, headers: {Cache-Control: *noStore}, content: *problem}
+    Blocked: {description: The video is blocked, headers: {Cache-Control: *noStore}, content: *problem}
     Deleted: {description: The video was deleted, headers: {Cache-Control: *noStore}, content: *problem}
     Unavailable:
       description: >-
