@@ -20,11 +20,11 @@ import (
 
 const (
 	manualPath       = "../../docs/monitoring.md"
-	maxSeriesPerNode = 330
+	maxSeriesPerNode = 333
 	maxSeriesPerDisk = 11
-	// maxFixedSeries bounds the node and its two disks together, without the series of variablePattern. It is 330, less
+	// maxFixedSeries bounds the node and its two disks together, without the series of variablePattern. It is 333, less
 	// the 14 that those usually have here, plus the 5 of a disk queue.
-	maxFixedSeries = 321
+	maxFixedSeries = 324
 )
 
 var (

@@ -144,6 +144,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	checker := newAPIChecker(t, cluster)
 	id := checker.checkVideoOperations()
 	checker.checkResumableOperations()
+	checker.checkVisibilityOperations()
 	checker.checkAdminOperations(id)
 	idBody := fmt.Sprintf(`{"id":%q}`, id)
 	token := filepath.Base(decodeField(t, checker.call("createReadURL", http.StatusCreated, apiCall{body: idBody}), "url"))
@@ -182,6 +183,7 @@ func (checker *apiChecker) checkListToken(id string) {
 	acceptedStatuses := map[string]int{
 		"listVideos": http.StatusOK, "listTombstones": http.StatusOK, "discoverNodes": http.StatusOK,
 		"verifyVideo": http.StatusNoContent, "confirmNotDeleted": http.StatusNoContent,
+		"getVideoState": http.StatusOK, "getVideoStates": http.StatusBadRequest, // The request has no body.
 	}
 	hasListToken := func(requirement openapi3.SecurityRequirement) bool {
 		_, exists := requirement["listToken"]
@@ -225,6 +227,25 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 	checker.call("confirmNotDeleted", http.StatusNoContent, apiCall{id: id})
 	checker.call("deriveIDs", http.StatusOK, apiCall{id: id})
 	return id
+}
+
+func (checker *apiChecker) checkVisibilityOperations() {
+	id := decodeField(checker.t, checker.call("uploadVideo", http.StatusCreated, apiCall{body: "blocked"}), "id")
+	checker.call("blockVideo", http.StatusNoContent, apiCall{id: id, tokenKind: "delete"})
+	for _, operationID := range []string{"readVideo", "describeVideo", "readManifest"} {
+		checker.call(operationID, http.StatusUnavailableForLegalReasons, apiCall{id: id})
+	}
+	etag := checker.call("getVideoState", http.StatusOK, apiCall{id: id}).Header["Etag"]
+	checker.call("unblockVideo", http.StatusBadRequest, apiCall{id: id, header: http.Header{"If-Match": {`"other"`}}})
+	checker.call("unblockVideo", http.StatusPreconditionFailed, apiCall{id: id, header: http.Header{"If-Match": {`"state-0"`}}})
+	checker.call("unblockVideo", http.StatusNoContent, apiCall{id: id, header: http.Header{"If-Match": etag}})
+	checker.call("restoreVideo", http.StatusNoContent, apiCall{id: id})
+	for _, operationID := range []string{"restoreVideos", "getVideoStates"} {
+		checker.call(operationID, http.StatusOK, apiCall{body: fmt.Sprintf(`{"ids":[%q,"unknown"]}`, id)})
+		checker.call(operationID, http.StatusBadRequest, apiCall{body: `{"ids":[]}`})
+	}
+	checker.call("deleteVideo", http.StatusBadRequest, apiCall{id: id, query: "?purge=maybe"})
+	checker.call("deleteVideo", http.StatusNoContent, apiCall{id: id, query: "?purge=true"})
 }
 
 func (checker *apiChecker) checkResumableOperations() {

@@ -83,6 +83,7 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 // two machines it could not reach a tombstone quorum without this node's records. The same holds after its restart, unless it
 // has saved its state.
 func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
+	isSynced := func(summary wire.Summary) bool { return summary.IsSynced }
 	return handoff.checkNewHolder(ctx, handoff.view.GetAllSlots(handoff.group), isSynced)
 }
 

@@ -98,7 +98,7 @@ func (repairer *Repairer) checkLostVotes(view peer.View, group uint32, pulled ma
 		own.IsSynced = false
 		pulled[view.Self] = own
 	}
-	missing, _ := findMissingSlots(view.Map, group, pulled, isSynced)
+	missing, _ := findMissingSlots(view.Map, group, pulled, isSyncedSummary)
 	if !repairer.Local.Groups.IsSynced(group) && !view.IsWithinFaultBudget(group, missing) { // Guard: RoundWithoutQuorumSuspends.
 		repairer.Visibility.SuspendExpiries(group)
 	}
@@ -141,10 +141,10 @@ func (repairer *Repairer) discountOldDisk(source answer) wire.Summary {
 
 // HasTombstoneQuorum reports whether the nodes in pulled must include a holder of every acknowledged tombstone that still exists.
 func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) bool {
-	return hasRecordQuorum(clusterMap, group, pulled, isSynced)
+	return hasRecordQuorum(clusterMap, group, pulled, isSyncedSummary)
 }
 
-func isSynced(summary wire.Summary) bool { return summary.IsSynced }
+func isSyncedSummary(summary wire.Summary) bool { return summary.IsSynced }
 
 // hasRecordQuorum reports whether the nodes in summaries must include a holder of every acknowledged record that still exists. isComplete
 // tells whether a node has all that its slot acknowledged. A record survives the loss of any region plus two machines, so it is
