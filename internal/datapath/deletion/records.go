@@ -6,7 +6,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -73,7 +72,7 @@ func (feed *Feed) applyRecords(records []visibility.Record) {
 func (feed *Feed) storeRecords(records []visibility.Record) {
 	view := feed.Network.GetView()
 	records = slices.DeleteFunc(records, func(record visibility.Record) bool {
-		return !localstore.HoldsCandidateSlot(view, record.ID.GetGroup())
+		return !view.IsCandidate(record.ID.GetGroup(), view.Self)
 	})
 	if len(records) > 0 && feed.MergeRecords != nil {
 		feed.MergeRecords(records)

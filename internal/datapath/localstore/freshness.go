@@ -4,16 +4,11 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/visibility"
-	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // A holder sends the bytes of a hidden video too, because repair, demotion and moves need them, and would take a refusal
 // for a tombstone. It only marks them as stale, so that a gateway looks the video up.
-
-// HoldsCandidateSlot reports whether this node is the current or the previous holder of one of a group's candidate slots.
-// Both keep the group's visibility records up to date, so that a move costs reads no lookup.
-func HoldsCandidateSlot(view peer.View, group uint32) bool { return view.IsCandidate(group, view.Self) }
 
 // getFreshness must precede the read of a shard or a head that it describes.
 func (local *Store) getFreshness(id videoid.ID) wire.Freshness {

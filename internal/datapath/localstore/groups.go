@@ -66,7 +66,7 @@ type GroupTable struct {
 	ready           atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
 	// continued has the groups that the node served under the previous map too, whether or not they are still ready.
 	continued atomic.Pointer[map[uint32]struct{}]
-	// pulledAsCandidate has the groups that have become ready while HoldsCandidateSlot was true, as it has been since.
+	// pulledAsCandidate has the groups that have become ready while the node was a current or a previous candidate, as it has been since.
 	pulledAsCandidate atomic.Pointer[map[uint32]struct{}]
 	// onIncomplete fires when ListIncompleteGroups may have gained a group.
 	onIncomplete wait.Trigger
@@ -234,7 +234,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	table.continued.Store(&continued)
 	table.ready.Store(&ready)
 	pulledAsCandidate := maps.Clone(*table.pulledAsCandidate.Load())
-	maps.DeleteFunc(pulledAsCandidate, func(group uint32, _ struct{}) bool { return !HoldsCandidateSlot(view, group) })
+	maps.DeleteFunc(pulledAsCandidate, func(group uint32, _ struct{}) bool { return !view.IsCandidate(group, view.Self) })
 	table.pulledAsCandidate.Store(&pulledAsCandidate)
 	table.epoch, table.groups = view.Epoch, groups
 	if isReplacementCommitted {
@@ -374,8 +374,9 @@ func (table *GroupTable) IsReady(group uint32) bool {
 }
 
 // hasVisibilityRecords reports whether the node has pulled a group's visibility records, and has stored the announced ones since.
+// The previous holder of a candidate slot does both too, so that a move costs reads no lookup.
 func (table *GroupTable) hasVisibilityRecords(view peer.View, group uint32) bool {
-	if !HoldsCandidateSlot(view, group) || !table.IsServing(group) {
+	if !view.IsCandidate(group, view.Self) || !table.IsServing(group) {
 		return false
 	}
 	_, hasPulled := (*table.pulledAsCandidate.Load())[group]
@@ -463,7 +464,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		return
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
-	pulledAsCandidate := maps.Clone(*table.pulledAsCandidate.Load())
+	pulledAsCandidate, self := maps.Clone(*table.pulledAsCandidate.Load()), observation.view.Self
 	lossGroupCount := len(table.stored.LossGroups)
 	for _, group := range groups {
 		if slices.Contains(observation.fencedGroups, group) {
@@ -479,7 +480,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		if isReady {
 			ready[group] = struct{}{}
 		}
-		if isReady && HoldsCandidateSlot(observation.view, group) && HoldsCandidateSlot(table.network.GetView(), group) {
+		if isReady && observation.view.IsCandidate(group, self) && table.network.GetView().IsCandidate(group, self) {
 			pulledAsCandidate[group] = struct{}{}
 		}
 	}
