@@ -238,14 +238,18 @@ func applyRandomChanges(t *rapid.T, startsLate bool) (*clustermap.Map, Change) {
 		ends, stride := listMoveEnds(plan.Map), rapid.IntRange(1, 4).Draw(t, "endStride")
 		m, _ = EndMoves(plan.Map, slices.DeleteFunc(ends, func(end MoveEnd) bool { return (int(end.Group)+end.Slot)%stride != 0 }))
 	}
-	// Once every node that is down has returned, all accepted changes complete.
+	return m, describeRecovery(m)
+}
+
+// describeRecovery returns the change in which all nodes start. All accepted changes complete after it.
+func describeRecovery(m *clustermap.Map) Change {
 	recovery := describeJoins(m)
 	for _, node := range m.Nodes {
 		if node.State == clustermap.StateDown {
 			recovery.MarkUp = append(recovery.MarkUp, node.Name)
 		}
 	}
-	return m, recovery
+	return recovery
 }
 
 func TestRandomChangeSequencesKeepInvariantsAndConverge(t *testing.T) {
@@ -260,11 +264,7 @@ func TestRandomChangeSequencesWithLateStartsKeepInvariantsAndConverge(t *testing
 func checkRandomChangesConverge(t *rapid.T, startsLate bool) {
 	m, recovery := applyRandomChanges(t, startsLate)
 	final, _ := completeChange(t, m, recovery)
-	for index, node := range final.Map.Nodes {
-		if groups := final.Map.GetNodeGroups(clustermap.NodeIndex(index)); node.State != clustermap.StateActive && len(groups) > 0 {
-			t.Fatalf("node %s is %s but is listed in groups %v", node.Name, node.State, groups)
-		}
-	}
+	checkOnlyActiveNodesHoldSlots(t, final.Map)
 }
 
 func BenchmarkPlanChange(b *testing.B) {

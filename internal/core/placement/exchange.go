@@ -94,7 +94,11 @@ func checkExchangeCanStart(m *clustermap.Map, exchange clustermap.Exchange, obse
 	for _, group := range exchange.Groups {
 		view.Groups[group].Cell = exchange.Receiver
 	}
-	return checkSpareMachines(view)
+	// The machines of a cell may have nodes in the other one too.
+	if err := checkSpareMachines(view); err != nil {
+		return fmt.Errorf("cell %d lacks a spare machine for the groups of cell %d: %w", exchange.Receiver, exchange.Donor, err)
+	}
+	return nil
 }
 
 func splitExchange(current *clustermap.Map) (*clustermap.Map, error) {

@@ -125,7 +125,7 @@ func checkPlan(t testingT, current *clustermap.Map, plan Plan) {
 		after, expectedVersion := next.Groups[index], before.Version
 		for slot := range before.Slots {
 			if before.Slots[slot] != after.Slots[slot] {
-				checkMove(t, next, before, after, slot)
+				checkMove(t, next, before, uint32(index), slot)
 				moveCount, expectedVersion = moveCount+1, next.Epoch
 			}
 		}
@@ -145,8 +145,9 @@ func checkPlan(t testingT, current *clustermap.Map, plan Plan) {
 	}
 }
 
-func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.Group, slot int) {
+func checkMove(t testingT, next *clustermap.Map, oldGroup clustermap.Group, group uint32, slot int) {
 	t.Helper()
+	newGroup := next.Groups[group]
 	before, after := oldGroup.Slots[slot], newGroup.Slots[slot]
 	isVoluntary, source := next.Nodes[before.Node].State.IsServing(), before.Node
 	if before.Previous != clustermap.NoNode {
@@ -156,6 +157,10 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 	if hasDownReceiver && next.Nodes[source].State == clustermap.StateRemoved {
 		source = before.Node
 	}
+	side := next.GetGroupSide(group)
+	isReversed := after == clustermap.Slot{Node: before.Previous, Previous: before.Node}
+	returnsToSide := isReversed && next.GetNodeSide(before.Node) != side && next.GetNodeSide(after.Node) == side &&
+		next.Nodes[after.Node].State == clustermap.StateActive
 	switch {
 	case newGroup.Created != oldGroup.Created:
 		hasRemainingHolder := slices.ContainsFunc(oldGroup.Slots, func(other clustermap.Slot) bool {
@@ -164,6 +169,8 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 		if hasRemainingHolder || after.Previous != clustermap.NoNode {
 			t.Fatalf("slots %+v were created again as %+v", oldGroup.Slots, newGroup.Slots)
 		}
+	case returnsToSide:
+		return // The reversal adds no moving slot.
 	case hasDownReceiver && next.Nodes[source].State.IsServing():
 		if after != (clustermap.Slot{Node: source, Previous: before.Node}) {
 			t.Fatalf("slot %+v became %+v, expected its reversal", before, after)
@@ -172,6 +179,8 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 		t.Fatalf("slot %+v became %+v, whose node is %s", before, after, next.Nodes[after.Node].State)
 	case after.Node != source && after.Previous != source:
 		t.Fatalf("slot %+v became %+v, which omits the node that has the data", before, after)
+	case next.GetNodeSide(after.Node) != side:
+		t.Fatalf("slot %+v became %+v, whose node is not on side=%d", before, after, side)
 	case next.Nodes[after.Node].IsJoining:
 		t.Fatalf("slot %+v became %+v, whose node is joining", before, after)
 	case isVoluntary && before.Previous != clustermap.NoNode:
@@ -181,6 +190,15 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 		others := slices.Clone(newGroup.Slots[slot-position:][:clustermap.CandidateCount])
 		if hasMove(slices.Delete(others, position, position+1)) {
 			t.Fatalf("slot=%d started a voluntary move beside another candidate's: %+v", slot, newGroup.Slots)
+		}
+	}
+}
+
+func checkOnlyActiveNodesHoldSlots(t testingT, m *clustermap.Map) {
+	t.Helper()
+	for index, node := range m.Nodes {
+		if groups := m.GetNodeGroups(clustermap.NodeIndex(index)); node.State != clustermap.StateActive && len(groups) > 0 {
+			t.Fatalf("node %s is %s but is listed in groups %v", node.Name, node.State, groups)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	if len(change.Drain)+len(change.Remove) > 0 {
 		mergeDepartingCells(next, change.FreeBytes)
-		if err := dropExchangesOfDepartedCells(next); err != nil {
+		if err := dropExchangesOfDepartedCells(current, next, change); err != nil {
 			return noRegion, err
 		}
 		if err := checkMergedCellsRun(current, next, change.IsSilent); err != nil {

@@ -177,7 +177,7 @@ func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 // earlier ones.
 func PlanChange(current *clustermap.Map, change Change) (Plan, error) {
 	plan, err := planChange(getSplitView(current), change)
-	if errors.Is(err, errSideDeparts) && change.AcceptsDataLoss {
+	if errors.Is(err, errSideIsAbandoned) {
 		// The moves of a lost side never end. Its cell stays merged, as that of any departing cell does.
 		merged := current.Clone()
 		merged.Exchanges = nil

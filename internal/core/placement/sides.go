@@ -11,8 +11,11 @@ import (
 // Every rule for cells so applies to the sides. A holder in another cell than its group occurs only in such a view, and
 // counts as draining for that group.
 
-var errSideDeparts = errors.New("the change would leave a cell without nodes while it exchanges groups: " +
-	"run `coralreel cluster rebalance --cancel` and wait for its end; if that cell is permanently lost, remove it with --accept-data-loss")
+var (
+	errSideDeparts = errors.New("the change would leave a cell without nodes while it exchanges groups: " +
+		"run `coralreel cluster rebalance --cancel` and wait for its end; a cell in which no node runs is removed only with --accept-data-loss")
+	errSideIsAbandoned = errors.New("a side of the active exchange is removed with its data")
+)
 
 // getSplitView returns m itself if it has no active exchange, and otherwise a copy that is not a valid map.
 func getSplitView(m *clustermap.Map) *clustermap.Map {
@@ -50,7 +53,7 @@ func mergeSides(view *clustermap.Map) {
 }
 
 // dropExchangesOfDepartedCells removes the queued exchanges of the cells that view has merged into others. It fails for the active one.
-func dropExchangesOfDepartedCells(view *clustermap.Map) error {
+func dropExchangesOfDepartedCells(current, view *clustermap.Map, change Change) error {
 	hasNodes := map[int]bool{}
 	for _, node := range view.Nodes {
 		hasNodes[node.Cell] = true
@@ -59,6 +62,9 @@ func dropExchangesOfDepartedCells(view *clustermap.Map) error {
 		return !hasNodes[exchange.Donor] || !hasNodes[exchange.Receiver]
 	}
 	if active := view.GetActiveExchange(); active != nil && hasDepartedCell(*active) {
+		if abandonsSilentCells(current, view, change) {
+			return errSideIsAbandoned
+		}
 		return errSideDeparts
 	}
 	setExchanges(view, slices.DeleteFunc(view.Exchanges, hasDepartedCell))

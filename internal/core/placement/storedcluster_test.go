@@ -38,6 +38,20 @@ func (cluster *storedCluster) sumNodeBytes() []float64 {
 	return nodeBytes
 }
 
+// measureCellFills returns the fill of the serving nodes of each cell or side.
+func (cluster *storedCluster) measureCellFills() []float64 {
+	fills, capacities := make([]float64, cluster.m.GetCellCount()), make([]float64, cluster.m.GetCellCount())
+	for index, storedBytes := range cluster.sumNodeBytes() {
+		if node, cell := cluster.m.Nodes[index], cluster.m.GetNodeSide(clustermap.NodeIndex(index)); node.State.IsServing() {
+			fills[cell], capacities[cell] = fills[cell]+storedBytes, capacities[cell]+getCapacityBytes(node)
+		}
+	}
+	for cell := range fills {
+		fills[cell] /= capacities[cell]
+	}
+	return fills
+}
+
 // observeSpace returns the reports of the serving nodes.
 func (cluster *storedCluster) observeSpace() Change {
 	change := Change{FreeBytes: map[clustermap.NodeIndex]int64{}, StoredBytes: map[clustermap.NodeIndex]int64{}}
@@ -63,6 +77,15 @@ func (cluster *storedCluster) commitMap(next *clustermap.Map) {
 func (cluster *storedCluster) startRebalance(donorCount int) {
 	cluster.t.Helper()
 	next, err := PlanRebalance(cluster.m, donorCount, cluster.observeSpace())
+	if err != nil {
+		cluster.t.Fatalf("%v", err)
+	}
+	cluster.commitMap(next)
+}
+
+func (cluster *storedCluster) cancelRebalance() {
+	cluster.t.Helper()
+	next, err := CancelRebalance(cluster.m)
 	if err != nil {
 		cluster.t.Fatalf("%v", err)
 	}
@@ -129,14 +152,23 @@ func (cluster *storedCluster) runRound() (hasChanged bool) {
 	return cluster.advanceExchange() || hasChanged
 }
 
-func (cluster *storedCluster) completeRebalance() {
+func (cluster *storedCluster) runUntilIdle() {
 	cluster.t.Helper()
 	for roundCount := 0; cluster.runRound(); roundCount++ {
 		if roundCount == 1000 {
 			cluster.t.Fatalf("the map still changes after roundCount=%d", roundCount)
 		}
 	}
-	if _, waitReason := AdvanceExchange(cluster.m, Change{PersistedEpochs: describePersistedEpochs(cluster.m)}); len(cluster.m.Exchanges) > 0 {
-		cluster.t.Fatalf("the rebalance has stopped: phase=%s waitReason=%q", cluster.m.Exchanges[0].Phase, waitReason)
+}
+
+func (cluster *storedCluster) getWaitReason() string {
+	_, waitReason := AdvanceExchange(cluster.m, Change{PersistedEpochs: describePersistedEpochs(cluster.m)})
+	return waitReason
+}
+
+func (cluster *storedCluster) completeRebalance() {
+	cluster.t.Helper()
+	if cluster.runUntilIdle(); len(cluster.m.Exchanges) > 0 {
+		cluster.t.Fatalf("the rebalance has stopped: phase=%s waitReason=%q", cluster.m.Exchanges[0].Phase, cluster.getWaitReason())
 	}
 }
