@@ -33,7 +33,7 @@ func buildHistory(t testing.TB) []*clustermap.Map {
 	withWeights := withSettings.Clone()
 	withWeights.GatewayWeights = []uint32{7}
 	withWeights.PutSetting(clustermap.Setting{Key: "b", Node: clustermap.NoNode})
-	return []*clustermap.Map{first, second, third, fourth, unfinalized, withSettings, withWeights}
+	return append([]*clustermap.Map{first, second, third, fourth, unfinalized, withSettings, withWeights}, buildExchangeHistory(t)...)
 }
 
 func TestEncodingRoundTrips(t *testing.T) {

@@ -89,11 +89,11 @@ func (p *pool) findBestReceiver(group uint32, position int) *member {
 		return p.getMember(slot.Previous)
 	}
 	var best *member
-	bestNeed := math.Inf(-1)
+	bestNeed, sizePenalty := math.Inf(-1), p.computeSizePenalty(group)
 	offset := p.random.IntN(max(1, len(p.members)))
 	for index := range p.members {
 		candidate := p.members[(offset+index)%len(p.members)]
-		need := p.computeNeed(candidate, getRole(position))
+		need := p.computeNeed(candidate, getRole(position)) - sizePenalty*candidate.getLimitedSizeSurplus()
 		isBetter := need > bestNeed
 		if best != nil && best.isFull != candidate.isFull {
 			isBetter = best.isFull

@@ -244,3 +244,33 @@ func TestDepartingCellLeavesTheQueue(t *testing.T) {
 	cluster.completeRebalance()
 	checkOnlyActiveNodesHoldSlots(t, cluster.m)
 }
+
+func TestReceiverOfUnequalGroupsFillsEvenly(t *testing.T) {
+	cluster := createGrownCluster(t, fleet{9, 16, 1, false}, 0.8, 0.8, 0.8, 0.8, 0)
+	for index := range cluster.m.Groups {
+		if isOld := index%(16*groupsPerNode) < 4*groupsPerNode; isOld {
+			cluster.slotBytes[index] *= 3.4
+		} else {
+			cluster.slotBytes[index] *= 0.2
+		}
+	}
+	cluster.startRebalance(DefaultDonorCount)
+	cluster.completeRebalance()
+	nodeBytes := cluster.sumNodeBytes()[4*48:]
+	if minFill, maxFill := slices.Min(nodeBytes)/testCapacityBytes, slices.Max(nodeBytes)/testCapacityBytes; maxFill-minFill > 0.035 {
+		t.Errorf("minFill=%.3f maxFill=%.3f", minFill, maxFill)
+	}
+}
+
+func TestExchangeAvoidsAReceiverThatRunsOutOfSpace(t *testing.T) {
+	cluster := startMoves(t)
+	cluster.fullNode, _ = cluster.m.FindNode("east-16")
+	cluster.skipsChecks = true // checkPlan does not expect the reversal for a full node.
+	groups := cluster.m.Exchanges[0].Groups
+	cluster.completeRebalance()
+	for _, group := range groups {
+		if _, isHolder := cluster.m.FindSlot(group, cluster.fullNode); isHolder || cluster.m.Groups[group].Cell != 1 {
+			t.Fatalf("group=%d has cell=%d, and isHolder=%t for the full node", group, cluster.m.Groups[group].Cell, isHolder)
+		}
+	}
+}

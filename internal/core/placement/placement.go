@@ -208,6 +208,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		}
 		pool.isSilent, pool.isAwaitingMerge = change.IsSilent, isAwaitingMerge
 		pool.markFullMembers(change)
+		pool.measureSizeSurpluses(change.StoredBytes)
 		plan.HasFullNodes = plan.HasFullNodes || pool.hasMoveInProgress() ||
 			slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
 		if len(change.MassFailureRegions) > 0 {

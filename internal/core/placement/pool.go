@@ -37,6 +37,8 @@ type member struct {
 	isOutOfSpace bool
 	// spareSlotCount estimates how many more slots fit on the node, after those that are moving to it.
 	spareSlotCount float64
+	// sizeSurplus is by how many slots of the mean size the node's slots exceed that size together. It is 0 outside an exchange.
+	sizeSurplus float64
 }
 
 func (m *member) getDeficit() float64 { return m.target - float64(m.slotCount) }

@@ -179,13 +179,19 @@ func (r *rebalancer) moveSlotBetween(source, receiver *member) bool {
 // moveRandomSlot moves one of the source's eligible slots with role.
 func (r *rebalancer) moveRandomSlot(source, receiver *member, role int) bool {
 	addresses := r.slotsBySource[source][role]
-	offset := r.random.IntN(len(addresses))
+	offset, sizeOrder := r.random.IntN(len(addresses)), compareSlotSizes(source, receiver)
 	for index := range addresses {
 		address := addresses[(offset+index)%len(addresses)]
+		if sizeOrder > 0 {
+			address = addresses[index]
+		} else if sizeOrder < 0 {
+			address = addresses[len(addresses)-1-index]
+		}
 		slots := r.getSlots(address.group)
 		if slots[address.position].Node == source.node && !r.skipsNewGroup(address.group, receiver) &&
 			r.canStartVoluntaryMove(address.group, address.position) && r.canReceive(slots, address.position, receiver) {
 			r.assignSlot(address.group, address.position, receiver)
+			source.sizeSurplus, receiver.sizeSurplus = source.sizeSurplus-float64(sizeOrder), receiver.sizeSurplus+float64(sizeOrder)
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
@@ -17,10 +18,14 @@ type storedCluster struct {
 	slotBytes  map[int]float64
 	moveCount  int
 	movedBytes float64
+	// fullNode reports no free space, and ends no move to it.
+	fullNode clustermap.NodeIndex
+	// skipsChecks saves the time of checking each map.
+	skipsChecks bool
 }
 
 func newStoredCluster(t testingT, m *clustermap.Map) *storedCluster {
-	return &storedCluster{t: t, m: m, slotBytes: map[int]float64{}}
+	return &storedCluster{t: t, m: m, slotBytes: map[int]float64{}, fullNode: clustermap.NoNode}
 }
 
 func getCapacityBytes(node clustermap.Node) float64 {
@@ -61,12 +66,19 @@ func (cluster *storedCluster) observeSpace() Change {
 			change.FreeBytes[clustermap.NodeIndex(index)] = int64(max(0, getCapacityBytes(node)-storedBytes))
 		}
 	}
+	if cluster.fullNode != clustermap.NoNode {
+		change.FreeBytes[cluster.fullNode] = 0
+	}
 	return change
 }
 
 // commitMap also checks that next survives its encoding as a delta, which validates it.
 func (cluster *storedCluster) commitMap(next *clustermap.Map) {
 	cluster.t.Helper()
+	if cluster.skipsChecks {
+		cluster.m = next
+		return
+	}
 	applied, err := cluster.m.ApplyDelta(clustermap.EncodeDelta(cluster.m, next))
 	if err != nil || next.Epoch != cluster.m.Epoch+1 || !bytes.Equal(applied.Encode(), next.Encode()) {
 		cluster.t.Fatalf("epoch=%d after epoch=%d: err=%v", next.Epoch, cluster.m.Epoch, err)
@@ -112,7 +124,9 @@ func describePersistedEpochs(m *clustermap.Map) map[clustermap.NodeIndex]cluster
 
 func (cluster *storedCluster) commitPlan(plan Plan) {
 	cluster.t.Helper()
-	checkPlan(cluster.t, cluster.m, plan)
+	if !cluster.skipsChecks {
+		checkPlan(cluster.t, cluster.m, plan)
+	}
 	cluster.commitMap(plan.Map)
 	cluster.moveCount += len(plan.Moves)
 	for _, move := range plan.Moves {
@@ -147,7 +161,9 @@ func (cluster *storedCluster) endMoves(ends []MoveEnd) (hasChanged bool) {
 // runRound ends all moves, starts the next ones, and advances the exchange.
 func (cluster *storedCluster) runRound() (hasChanged bool) {
 	cluster.t.Helper()
-	hasChanged = cluster.endMoves(listMoveEnds(cluster.m))
+	hasChanged = cluster.endMoves(slices.DeleteFunc(listMoveEnds(cluster.m), func(end MoveEnd) bool {
+		return cluster.m.Groups[end.Group].Slots[end.Slot].Node == cluster.fullNode
+	}))
 	hasChanged = cluster.applyChange(Change{}) || hasChanged
 	return cluster.advanceExchange() || hasChanged
 }

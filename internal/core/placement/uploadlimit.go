@@ -15,8 +15,8 @@ const (
 	limitTolerance   = 1.1
 	// The headroom is the free space of the fullest cell divided by that of the emptiest, both per weight. Without a rebalance,
 	// the limit applies fully above fullLimitHeadroom, and not at all below noLimitHeadroom.
-	fullLimitHeadroom = 0.125
-	noLimitHeadroom   = 0.1
+	fullLimitHeadroom = 0.16
+	noLimitHeadroom   = 0.14
 	// maxLimitFactor is the most by which the limit divides a cell's weight, so that uploads avoid full cells during a rebalance too.
 	maxLimitFactor = 32
 )
@@ -74,14 +74,7 @@ func applyUploadLimit(cells []uploadCell, groupBytes map[int]int64, isRebalancin
 	for index, cell := range cells {
 		bytesPerWeight[index] = loads[index] * cell.nodeCount / cell.weight
 	}
-	maxLoad, limit := slices.Max(loads), findLoadLimit(loads)
-	if maxLoad <= limit {
-		return
-	}
-	if limit = max(limit, maxLoad/maxLimitFactor); !isRebalancing {
-		headroom := slices.Min(bytesPerWeight) / slices.Max(bytesPerWeight)
-		limit += (maxLoad - limit) * max(0, (fullLimitHeadroom-headroom)/(fullLimitHeadroom-noLimitHeadroom))
-	}
+	limit := computeUploadLimit(loads, bytesPerWeight, isRebalancing)
 	for index, cell := range cells {
 		if loads[index] <= limit {
 			continue
@@ -90,6 +83,17 @@ func applyUploadLimit(cells []uploadCell, groupBytes map[int]int64, isRebalancin
 			groupBytes[group] = int64(float64(groupBytes[group]) * limit / loads[index])
 		}
 	}
+}
+
+// computeUploadLimit returns the highest load that a cell may have. loads follow the free space, and bytesPerWeight is parallel to them.
+func computeUploadLimit(loads, bytesPerWeight []float64, isRebalancing bool) float64 {
+	maxLoad := slices.Max(loads)
+	limit := max(findLoadLimit(loads), maxLoad/maxLimitFactor)
+	if isRebalancing || maxLoad <= limit {
+		return limit
+	}
+	headroom := slices.Min(bytesPerWeight) / slices.Max(bytesPerWeight)
+	return limit + (maxLoad-limit)*max(0, (fullLimitHeadroom-headroom)/(fullLimitHeadroom-noLimitHeadroom))
 }
 
 // findLoadLimit returns uploadLimitRatio times the mean of loads, without the highest ones that exceed that ratio to all lower ones.

@@ -26,12 +26,16 @@ func FollowFreeSpace(current *clustermap.Map, freeBytes map[clustermap.NodeIndex
 	if !isWorthChanging(current, weights) && !relievesBusyCell(current, cells, weights) {
 		return current, false
 	}
+	return applyWeights(current, weights), true
+}
+
+func applyWeights(current *clustermap.Map, weights map[int]uint32) *clustermap.Map {
 	next := current.Clone()
 	next.Epoch++
 	for index, weight := range weights {
 		next.Groups[index].UploadWeight = weight
 	}
-	return next, true
+	return next
 }
 
 // measureGroupSpace returns the free bytes per slot of each upload group, or nil if that of one is unknown.

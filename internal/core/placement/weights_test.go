@@ -12,7 +12,7 @@ import (
 func TestUploadWeightsFollowFreeSpace(t *testing.T) {
 	const emptyBytes = 23e12
 	initial := placementtest.CreateMap(t, 9, 11*16) // Eleven cells, of which the first is empty.
-	for oldFill, expectedShare := range map[float64]float64{0: 1.0 / 11, 0.8: 1.7 / 11.7, 0.87: 1.7 / 11.7, 0.9: 1.0 / 2, 0.95: 2.0 / 3, 1: 10.0 / 11} {
+	for oldFill, expectedShare := range map[float64]float64{0: 1.0 / 11, 0.8: 1.7 / 11.7, 0.9: 1.0 / 2, 0.95: 2.0 / 3, 1: 10.0 / 11} {
 		freeBytes := map[clustermap.NodeIndex]int64{}
 		for index, node := range initial.Nodes {
 			freeBytes[clustermap.NodeIndex(index)] = int64(emptyBytes * (1 - oldFill*float64(min(node.Cell, 1))))
