@@ -172,13 +172,22 @@ func (view View) HoldsSlotIn(group uint32, slots clustermap.SlotSet) bool {
 	return isHolder && slots.Has(slot)
 }
 
-// GetCrossRegionRoundTrip returns the longer of the round trips to the other regions' first slots.
+// GetCrossRegionRoundTrip returns the longer of the round trips to the other regions, or 0 if both are unknown.
 func (view View) GetCrossRegionRoundTrip(group uint32) time.Duration {
 	var roundTrip time.Duration
 	for region := range clustermap.RegionCount {
 		if region != view.Region {
-			roundTrip = max(roundTrip, view.GetRoundTrip(view.GetNode(group, region*view.GetWidth(group))))
+			roundTrip = max(roundTrip, view.getRegionRoundTrip(group, region))
 		}
+	}
+	return roundTrip
+}
+
+// getRegionRoundTrip falls back on this node's cell, because it has no connection to the remote holders of another.
+func (view View) getRegionRoundTrip(group uint32, region int) time.Duration {
+	roundTrip := view.GetRoundTrip(view.GetNode(group, region*view.GetWidth(group)))
+	for nodes := view.GetCellNodes(view.Nodes[view.Self].Cell, region); roundTrip == 0 && len(nodes) > 0; nodes = nodes[1:] {
+		roundTrip = view.GetRoundTrip(nodes[0])
 	}
 	return roundTrip
 }
