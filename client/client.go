@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/retrybudget"
+	"github.com/coralreel/coralreel/internal/core/throttle"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
@@ -93,6 +94,7 @@ type Client struct {
 	knownEndpoints knownEndpoints
 	createdAt      time.Time
 	retries        retrybudget.Budget
+	viewThrottle   throttle.Throttle
 	adminEndpoints *endpointSet          // nil unless configured
 	ownedTransport *replaceableTransport // nil if Options.Transport was set
 	chunkBuffers   sync.Pool             // of *chunkBuffer

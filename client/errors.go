@@ -39,16 +39,16 @@ var (
 )
 
 var (
-	errNoEndpoint = errors.New("no endpoint is configured")
-	errStalled    = errors.New("no progress within the stall timeout")
+	errNoEndpoint    = errors.New("no endpoint is configured")
+	errStalled       = errors.New("no progress within the stall timeout")
+	errNoRetryBudget = errors.New("the client's retry budget is exhausted")
+	errThrottled     = errors.New("not sent: the cluster is overloaded")
 )
 
 const (
 	maxProblemBytes = 64 << 10
 	// maxRetryAfter bounds the delay that a response can impose.
 	maxRetryAfter = 30 * time.Second
-	// overloadDetailPrefix distinguishes the 503 of an overload from that of an unreachable or lost video.
-	overloadDetailPrefix = "the node is overloaded"
 )
 
 // StatusError is an HTTP error response. It matches the error variable that
@@ -108,7 +108,7 @@ func readStatusError(endpoint, method string, response *http.Response, body io.R
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"), time.Now()),
 		location:   response.Header.Get("Location"),
 		isShedRead: method == http.MethodGet && response.StatusCode == http.StatusServiceUnavailable &&
-			strings.HasPrefix(details.Detail, overloadDetailPrefix),
+			strings.HasPrefix(details.Detail, httputil.OverloadDetailPrefix),
 	}
 	// A node, net/http and nginx all name the protocol when their TLS port gets a plain request.
 	// The response to a HEAD has no body for that, but the request has nothing else that could be malformed.

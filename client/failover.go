@@ -168,7 +168,7 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		var isReserved bool
 		budgetDelay, isReserved = f.client.retries.ReserveRetry(time.Now())
 		if !isReserved {
-			return f.wrapExhausted(fmt.Errorf("the client's retry budget is exhausted: %w", failure))
+			return f.wrapExhausted(fmt.Errorf("%w: %w", errNoRetryBudget, failure))
 		}
 	}
 	failedIndex := f.index

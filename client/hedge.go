@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/latency"
+	"github.com/coralreel/coralreel/internal/core/throttle"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -67,7 +68,7 @@ func discardAttempt(loser *attempt, results <-chan attemptResult) {
 }
 
 // startTiming records a request that a working endpoint answers at once, and asks for an interim response if it cannot.
-func (a *attempt) startTiming(request *http.Request) *http.Request {
+func (a *attempt) startTiming(request *http.Request, permit *throttle.Permit) *http.Request {
 	source, delay := a.endpoint.source, a.endpoint.model.GetInterimDelay()
 	a.sentAt = a.client.getElapsed()
 	source.RecordRequest(a.sentAt)
@@ -76,6 +77,7 @@ func (a *attempt) startTiming(request *http.Request) *http.Request {
 		if status == http.StatusProcessing && !a.isProcessing.Swap(true) {
 			now := a.client.getElapsed()
 			source.RecordInterim(now-a.sentAt-delay, now)
+			permit.RecordResponse(delay, now)
 		}
 		return nil
 	}

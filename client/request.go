@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/throttle"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -32,6 +33,8 @@ type request struct {
 	isDuplicate, isTimed bool
 	// isVideoRead lets a play URL or a redirect replace path.
 	isVideoRead bool
+	// permit is nil unless the request starts a view. The first response to any of its attempts ends it.
+	permit *throttle.Permit
 	// handlerTime extends the stall timeout until the response header.
 	handlerTime time.Duration
 	// waitsForWorkingEndpoint extends handlerTime only after a stall during which the endpoint answered health checks.
@@ -140,7 +143,7 @@ func (a *attempt) sendRequest(r request) error {
 		httpRequest.Header.Set(httputil.HedgedReadField, "1")
 	}
 	if r.isTimed {
-		httpRequest = a.startTiming(httpRequest)
+		httpRequest = a.startTiming(httpRequest, r.permit)
 	}
 	if r.handlerTime > 0 {
 		a.stallTimer.Reset(a.stallTimeout + r.handlerTime)
@@ -157,6 +160,7 @@ func (a *attempt) sendRequest(r request) error {
 		return a.wrapError(err)
 	}
 	a.recordResponse(r.isTimed)
+	r.permit.RecordResponse(0, a.client.getElapsed())
 	if a.response.StatusCode/100 != 2 {
 		return readStatusError(a.endpoint.baseURL, r.method, a.response, a)
 	}

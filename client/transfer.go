@@ -38,9 +38,15 @@ func (r *Reader) startTransfer(firstIndex, lastIndex int) (*transfer, error) {
 	}
 	var a *attempt
 	var err error
-	if isAfterStall {
+	switch {
+	case isAfterStall:
 		a, get = f.client.newAttempt(ctx, f.getEndpoint()), f.addressRequest(get, f.index)
-	} else if a, err = f.openResponse(ctx, get); err != nil {
+	case firstIndex == 0 && !r.continuesView:
+		a, err = f.openNewView(ctx, get)
+	default:
+		a, err = f.openResponse(ctx, get)
+	}
+	if err != nil {
 		return nil, err
 	}
 	t := &transfer{attempt: a, endpointIndex: f.index, chunks: make(chan *chunkBuffer, pipelineDepth)}

@@ -20,6 +20,9 @@ const (
 type Budget struct {
 	mutex  sync.Mutex
 	fullAt time.Time // When the spent retries will have been earned again.
+	// Delayed retries start at least Interval apart. If the operations of an overload earned them too, a fifth of its load
+	// would return after maxBudgetDelay.
+	lastDelayedRetryAt time.Time
 }
 
 // CountOperation counts a first attempt, which earns a fraction of a retry.
@@ -42,8 +45,12 @@ func (budget *Budget) ReserveRetry(now time.Time) (delay time.Duration, isReserv
 	defer budget.mutex.Unlock()
 	debt := max(budget.fullAt.Sub(now), 0) + Interval
 	delay = max(debt-BurstCount*Interval, 0)
-	if delay > maxBudgetDelay {
-		return 0, false
+	if delay > 0 {
+		delay = max(delay, budget.lastDelayedRetryAt.Add(Interval).Sub(now))
+		if delay > maxBudgetDelay {
+			return 0, false
+		}
+		budget.lastDelayedRetryAt = now.Add(delay)
 	}
 	budget.fullAt = now.Add(debt)
 	return delay, true

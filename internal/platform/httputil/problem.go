@@ -9,6 +9,9 @@ import (
 // ProblemContentType is the media type of an encoded problem.
 const ProblemContentType = "application/problem+json"
 
+// OverloadDetailPrefix starts Problem.Detail in the 503 of an overload, but not in that of an unreachable or lost video.
+const OverloadDetailPrefix = "the node is overloaded"
+
 // Problem is the body of an error response (RFC 9457). Its type is the default, "about:blank".
 type Problem struct {
 	Title  string `json:"title"`

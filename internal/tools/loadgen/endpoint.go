@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/latency"
 	"github.com/coralreel/coralreel/internal/core/routing"
+	"github.com/coralreel/coralreel/internal/core/throttle"
 )
 
 const probeTimeout = time.Second
@@ -32,6 +33,7 @@ type region struct {
 	route
 	name           string
 	model          latency.Model
+	viewThrottle   throttle.Throttle // unused without Workload.HasRetryBudget
 	endpointByHost map[string]*endpoint
 	router         routing.Router // of endpoints; the zero value has no routes
 	isProxy        bool           // The only endpoint is a proxy. Failover is its job, so a request has one attempt.

@@ -89,6 +89,7 @@ func (o *operation) checkStall(now time.Duration) (hedgeIndex int, delay time.Du
 func (o *operation) recordInterim(a *attempt) {
 	if now := o.client.getElapsed(); !a.isAnswered {
 		a.endpoint.source.RecordInterim(now-a.sentAt-a.interimDelay, now)
+		o.permit.RecordResponse(a.interimDelay, now)
 	}
 	a.isAnswered = true
 	o.mutex.Lock()
@@ -99,6 +100,7 @@ func (o *operation) recordInterim(a *attempt) {
 // recordHeader takes the header of a final response. It returns errHedgeLost if the attempt should not read its body.
 func (o *operation) recordHeader(a *attempt, isSuccess bool) error {
 	now := o.client.getElapsed()
+	o.permit.RecordResponse(0, now)
 	if a.isAnswered || !o.isTimed() {
 		a.endpoint.source.RecordResponse(now)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/latency"
+	"github.com/coralreel/coralreel/internal/core/throttle"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -31,6 +32,7 @@ type operation struct {
 	canHedge    bool
 	isTraced    bool // it asks for Server-Timing
 	deadline    time.Time
+	permit      throttle.Permit                // zero unless the read has passed its region's throttle
 	bodyTimeout time.Duration                  // if positive, it replaces the deadline of a read once its header has arrived
 	onDone      func(id videoid.ID, err error) // called exactly once, by the deadline
 

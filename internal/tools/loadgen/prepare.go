@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -211,7 +212,7 @@ func retryTransient(ctx context.Context, action func() error) error {
 	for retryCount := 0; ; retryCount++ {
 		err := action()
 		if !isTransient(err) || retryCount == maxShedRetryCount ||
-			retryCount >= maxRetryCount && !strings.Contains(err.Error(), "the node is overloaded") {
+			retryCount >= maxRetryCount && !strings.Contains(err.Error(), httputil.OverloadDetailPrefix) {
 			return err
 		}
 		if !wait.Sleep(ctx, drawRetryDelay(min(retryCount, maxRetryCount-1))) {

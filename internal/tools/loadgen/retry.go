@@ -6,7 +6,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"strings"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // The retrying client of Workload.HasRetries behaves like independent players. It ignores Retry-After.
@@ -23,7 +26,10 @@ const (
 	maxEndpointConnectionCount = 4000
 )
 
-var errConnectionLimit = errors.New("not sent: the generator has too many connections to the node")
+var (
+	errConnectionLimit = errors.New("not sent: the generator has too many connections to the node")
+	errThrottled       = errors.New("not sent: the client's throttle has refused the read")
+)
 
 // shouldRetry reports whether a player would repeat a request after err.
 func shouldRetry(err error) bool {
@@ -59,14 +65,32 @@ func (pool *connectionPool) dialOwnConnection(ctx context.Context, deadline time
 // reserveRetry returns the delay of the retry that follows retryCount earlier ones and err. With a budget, a refusal
 // is charged to that, and the second one waits for Retry-After, as in the Go client.
 func (r *run) reserveRetry(retryCount int, err error) (delay time.Duration, isAllowed bool) {
-	if !r.Workload.HasRetryBudget || getStatus(err) != http.StatusServiceUnavailable {
+	isThrottled := errors.Is(err, errThrottled)
+	if !r.Workload.HasRetryBudget || !isThrottled && getStatus(err) != http.StatusServiceUnavailable {
 		return drawRetryDelay(retryCount), true
 	}
 	delay, isAllowed = r.retries.ReserveRetry(time.Now())
-	if retryCount > 0 {
+	if isThrottled {
+		delay = max(delay, drawRetryDelay(0))
+	} else if retryCount > 0 {
 		delay = max(delay, time.Second+rand.N(2*time.Second))
 	}
 	return delay, isAllowed
+}
+
+// tryStartView asks the region's throttle for a permit, as the Go client does before the first request of a view.
+func (o *operation) tryStartView(isRetry bool) (isAdmitted bool) {
+	o.permit, isAdmitted = o.region.viewThrottle.TryStartView(isRetry, o.client.getElapsed())
+	return isAdmitted
+}
+
+// finishThrottledView tells the region's throttle the outcome of a read.
+func (o *operation) finishThrottledView(err error) {
+	now := o.client.getElapsed()
+	o.permit.Cancel(now)
+	if response, isStatus := errors.AsType[*statusError](err); isStatus && !o.isUpload && strings.Contains(response.body, httputil.OverloadDetailPrefix) {
+		o.region.viewThrottle.RecordRefusal(now)
+	}
 }
 
 // scheduleRetry sends request again after delay. The request stays in flight meanwhile.

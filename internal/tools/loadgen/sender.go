@@ -73,13 +73,19 @@ func (s *sender) sendRequest() {
 	} else if o.isRange {
 		o.lengthBytes = min(s.client.content.GetSizeBytes(o.video.Index), request.prefixBytes)
 	}
-	if isReusable := o.execute(); isReusable {
+	if s.Workload.HasRetryBudget && !o.isUpload && !o.tryStartView(request.retryCount > 0) {
+		s.recordOutcome(videoid.ID{}, errThrottled)
+		s.senders.Put(s)
+	} else if isReusable := o.execute(); isReusable {
 		s.senders.Put(s)
 	}
 }
 
 func (s *sender) recordOutcome(id videoid.ID, err error) {
 	o := &s.operation
+	if s.Workload.HasRetryBudget {
+		o.finishThrottledView(err)
+	}
 	if s.Workload.HasRetries && s.request.retryCount < maxPlayerRetryCount && shouldRetry(err) {
 		if delay, isAllowed := s.reserveRetry(s.request.retryCount, err); isAllowed {
 			s.request.video = o.video
