@@ -214,7 +214,7 @@ func (process *process) handleRPC(ctx context.Context, request rpc.Incoming) ([]
 }
 
 // followMap passes map changes to the data path, and keeps the connections inside the cell open,
-// because a cross-region handshake would add two round trips to a cold read. As a gateway, the node calls its whole region.
+// because a cross-region handshake would add two round trips to a cold read. As a gateway, the node also calls other cells.
 func (process *process) followMap(dataPath *datapath.Node) {
 	connectCell := func() {
 		view := dataPath.Network.GetView()
@@ -225,13 +225,11 @@ func (process *process) followMap(dataPath *datapath.Node) {
 			}
 		}
 		process.transport.KeepConnected(names)
-		var regionNames []string
-		for _, node := range view.Nodes {
-			if node.Region == view.Region && node.Cell != view.Nodes[view.Self].Cell && node.State.IsServing() {
-				regionNames = append(regionNames, node.Name)
-			}
+		var gatewayPeerNames []string
+		for _, node := range view.ListGatewayPeers() {
+			gatewayPeerNames = append(gatewayPeerNames, view.Nodes[node].Name)
 		}
-		process.transport.Preconnect(regionNames)
+		process.transport.Preconnect(gatewayPeerNames)
 	}
 	previous := process.agent.GetMap()
 	process.agent.Subscribe(func(current *clustermap.Map) {

@@ -1,6 +1,30 @@
 package peer
 
-import "github.com/coralreel/coralreel/internal/core/clustermap"
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// maxUploadCellCount bounds the other cells that a node connects to ahead of its uploads. With more, it dials them on demand.
+const maxUploadCellCount = 3
+
+// ListGatewayPeers returns the nodes of other cells that this node calls for its clients: those of its region, and those of the
+// cells that its uploads go to. An upload that has to dial takes three more round trips between regions.
+func (view View) ListGatewayPeers() (peers []clustermap.NodeIndex) {
+	ownCell := view.Nodes[view.Self].Cell
+	uploadCells := view.ListUploadCells(ownCell)
+	if len(uploadCells) > maxUploadCellCount {
+		uploadCells = nil
+	}
+	for index := range view.Nodes {
+		node := &view.Nodes[index]
+		if node.Cell != ownCell && node.State.IsServing() && (node.Region == view.Region || slices.Contains(uploadCells, node.Cell)) {
+			peers = append(peers, clustermap.NodeIndex(index))
+		}
+	}
+	return peers
+}
 
 // GetCellPeers returns the other nodes of this node's cell in one region.
 func (view View) GetCellPeers(region int) []clustermap.NodeIndex {
