@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/retrybudget"
+	"github.com/coralreel/coralreel/internal/core/throttle"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 func TestRetryBudgetLimitsOnlyTheRetriesAfterRefusals(t *testing.T) {
@@ -33,6 +35,25 @@ func TestRetryBudgetLimitsOnlyTheRetriesAfterRefusals(t *testing.T) {
 			}
 			if allowedCount != testCase.expectedCount || minDelay < testCase.minDelay || minDelay > 3*testCase.minDelay {
 				t.Errorf("testCase=%+v allowedCount=%d minDelay=%v", testCase, allowedCount, minDelay)
+			}
+		})
+	}
+}
+
+func TestOnlyRefusalsOfAnOverloadStartTheThrottle(t *testing.T) {
+	const viewCount = 100
+	for detail, expectedCount := range map[string]int{httputil.OverloadDetailPrefix: throttle.MinLimit, "too few holders": viewCount} {
+		synctest.Test(t, func(t *testing.T) {
+			o := &operation{client: &client{createdAt: time.Now()}, region: new(region)}
+			for range viewCount {
+				o.finishThrottledView(&statusError{status: http.StatusServiceUnavailable, body: `{"detail":"` + detail + `"}`})
+			}
+			admittedCount := 0
+			for admittedCount < viewCount && o.tryStartView(false) {
+				admittedCount++
+			}
+			if admittedCount != expectedCount {
+				t.Errorf("detail=%q admittedCount=%d expectedCount=%d", detail, admittedCount, expectedCount)
 			}
 		})
 	}
