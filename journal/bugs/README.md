@@ -296,7 +296,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The planner accepted a removal that could never end](membership/removed-receiver-without-spare-machine.md)
 - [A full receiver passed a repair to a node that had never started](membership/repair-passed-to-unstarted-node.md)
 - [A repair waited for a receiver that stayed full (partly fixed)](membership/repair-waited-for-full-receiver.md)
-- [After a restart of a large cluster, the nodes open very many connections at once (open)](membership/restart-opens-every-connection.md)
+- [After a restart of a large cluster, the nodes open very many connections at once](membership/restart-opens-every-connection.md)
 - [A drain never ended after its move was reversed](membership/reversed-drain-without-spare-machine.md)
 - [Slots did not return to a node whose disk had recovered](membership/slots-did-not-return.md)
 - [Rebalancing took over 100 plans](membership/slow-rebalancing.md)

@@ -18,6 +18,11 @@ import (
 // paid for it by then, and an overloaded peer would never finish one that is cancelled and repeated.
 const handshakeGracePeriod = 12 * time.Second
 
+// maxLimitedDialCount bounds the dials in progress to the region's nodes outside the cell. After a restart of a large
+// cluster, the first cache misses call hundreds of those, and slow handshakes must lower the rate of further ones.
+// Dials within the cell, to controllers and to other regions never wait, and an unreachable region takes no slot.
+const maxLimitedDialCount = 32
+
 // runHandshake authenticates raw, and closes it on failure. newTLS is tls.Client or tls.Server.
 func (transport *Transport) runHandshake(ctx context.Context, raw net.Conn, isCrossRegion bool,
 	newTLS func(net.Conn, *tls.Config) *tls.Conn, configuration *tls.Config,
@@ -103,8 +108,16 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 	ctx, cancel := context.WithCancel(transport.networkContext)
 	opened := newOutbound(peer, class, now)
 	opened.cancelDial = cancel
+	isLimited := peer.isPreconnected && !peer.isPersistent && !route.IsCrossRegion
+	isQueued := isLimited && !transport.limitedDials.TryAcquire(1)
 	isStarted := transport.startGoroutine(func() {
 		defer cancel()
+		if isQueued && !opened.waitForDialSlot(ctx) {
+			return
+		}
+		if isLimited {
+			defer transport.limitedDials.Release(1)
+		}
 		established, roundTrip, err := peer.dial(ctx, route)
 		if err != nil {
 			opened.handleEnd(err)
@@ -117,8 +130,28 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 		return nil, ErrClosed
 	}
 	peer.connections[class], peer.isCrossRegion = opened, route.IsCrossRegion
-	opened.startResponseTimerLocked(now, health.GetHandshakeAllowance(peer.GetRoundTrip(), route.IsCrossRegion))
+	if opened.isDialQueued = isQueued; !isQueued {
+		opened.startHandshakeTimerLocked(now)
+	}
 	return opened, nil
+}
+
+func (target *outbound) startHandshakeTimerLocked(now instant) {
+	target.startResponseTimerLocked(now, health.GetHandshakeAllowance(target.peer.GetRoundTrip(), target.peer.isCrossRegion))
+}
+
+// waitForDialSlot returns false if ctx ends first, which means that the connection was removed or the transport closed.
+func (target *outbound) waitForDialSlot(ctx context.Context) bool {
+	if target.transport.limitedDials.Acquire(ctx, 1) != nil {
+		return false
+	}
+	target.peer.mutex.Lock()
+	defer target.peer.mutex.Unlock()
+	target.isDialQueued = false
+	if target.session == nil { // A probe may have installed one.
+		target.startHandshakeTimerLocked(target.transport.readClock())
+	}
+	return true
 }
 
 // installSession attaches established to target. If target is nil or was given up, the session becomes

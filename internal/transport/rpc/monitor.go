@@ -148,6 +148,9 @@ func (peer *peer) checkProbeLocked(state *inspection) {
 
 func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 	pingAt := target.expireCallsLocked(state)
+	if target.isDialQueued {
+		return
+	}
 	if isSweep && target.calls.count == 0 && !target.isAwaitingAnswer {
 		target.calls.clearCalls()
 		isPersistent := target.peer.isPersistent && target.class == ClassInteractive

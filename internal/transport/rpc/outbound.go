@@ -30,6 +30,8 @@ type outbound struct {
 	peer       *peer
 	class      Class
 	cancelDial context.CancelFunc
+	// isDialQueued is set while the dial waits for one of maxLimitedDialCount. The peer is not blamed for that time.
+	isDialQueued bool
 
 	calls          callTable
 	usedAt         instant // start of the latest call

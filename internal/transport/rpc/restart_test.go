@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // After a restart of a whole cluster, a gateway's first cache misses call every node of its region.
@@ -43,10 +43,29 @@ func TestFirstCallsAfterARestartOpenFewConnectionsAtOnce(t *testing.T) {
 	for _, name := range names {
 		client.Send(Request{Peer: name, Timeout: testTimeout}, func(Response) {})
 	}
-	var violation error
 	select {
-	case violation = <-exceeded:
+	case err := <-exceeded:
+		t.Error(err)
 	case <-time.After(handshakeGracePeriod): // Later dials may follow handshakes that were given up.
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestQueuedDialBlamesNoPeerAndDelaysNoneInTheCell(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	cluster.startTransport("cell-peer", Options{})
+	client := cluster.startTransport("client", Options{})
+	testsupport.RequireSuccess(t, client.limitedDials.Acquire(t.Context(), maxLimitedDialCount))
+	client.Preconnect([]string{"server", "cell-peer"})
+	client.KeepConnected([]string{"cell-peer"})
+	responses := sendAsynchronously(client, Request{Peer: "server", Timeout: 2 * testTimeout})
+	testsupport.WaitUntil(t, testTimeout, "the peer in the cell is connected", client.GetPeer("cell-peer").IsConnected)
+	time.Sleep(3 * health.UnresponsiveTimeout)
+	if state := client.GetHealth("server"); state != health.Responsive || len(responses) > 0 {
+		t.Fatalf("health=%v responseCount=%d while the dial is queued", state, len(responses))
+	}
+	client.limitedDials.Release(1)
+	testsupport.RequireSuccess(t, receiveWithinTimeout(t, responses).Err)
+	testsupport.WaitUntil(t, testTimeout, "the dial has returned its slot", func() bool { return client.limitedDials.TryAcquire(1) })
 }

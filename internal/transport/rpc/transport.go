@@ -48,6 +48,7 @@ type Transport struct {
 	handlerCount atomic.Int32
 	probeCount   atomic.Int32        // dials to peers that are down
 	outageProbes *semaphore.Weighted // those of them after a longOutage
+	limitedDials *semaphore.Weighted // see maxLimitedDialCount
 
 	selectionMutex    sync.Mutex // serializes selectPeers
 	preconnectTrigger wait.Trigger
@@ -79,6 +80,7 @@ func NewTransport(options Options) (*Transport, error) {
 		metrics:           newMetrics(options.Registerer),
 		preconnectTrigger: wait.NewTrigger(),
 		requestBudget:     semaphore.NewWeighted(requestBudgetBytes),
+		limitedDials:      semaphore.NewWeighted(maxLimitedDialCount),
 		outageProbes:      semaphore.NewWeighted(maxOutageProbeCount),
 		peersByName:       make(map[string]*peer),
 	}
