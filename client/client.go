@@ -52,7 +52,7 @@ type Options struct {
 	// AdminEndpoints are the admin URLs that List uses. By default they are
 	// discovered through Endpoints.
 	AdminEndpoints []string
-	// Token authorizes Upload (upload token), Delete (delete token), List (list token), or every
+	// Token authorizes Upload (upload token), Delete, Block and their reversals (delete token), List (list token), or every
 	// method (admin token). Reads never send it.
 	Token string
 	// DeletesS3Videos lets Delete remove the videos of the S3 gateway with a

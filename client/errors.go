@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -24,6 +25,8 @@ var (
 	ErrNotFound = errors.New("video not found")
 	// ErrDeleted means that the video was deleted.
 	ErrDeleted = errors.New("video is deleted")
+	// ErrRetained accompanies ErrDeleted if Restore can still undo the deletion. Stat, whose response has no body, cannot tell.
+	ErrRetained = errors.New("video is deleted, and can be restored")
 	// ErrBlocked means that the video is blocked.
 	ErrBlocked = errors.New("video is blocked")
 	// ErrUnauthorized means that the token is missing, wrong or insufficient.
@@ -62,7 +65,8 @@ type StatusError struct {
 	RetryAfter time.Duration
 
 	location   string // It contains the video ID.
-	isShedRead bool   // An overloaded node has refused a GET.
+	entityTag  string
+	isShedRead bool // An overloaded node has refused a GET.
 }
 
 // Error names the endpoint, the status and the cause.
@@ -81,8 +85,9 @@ func (e *StatusError) Is(target error) bool {
 		return target == ErrUnauthorized
 	case http.StatusNotFound:
 		return target == ErrNotFound
-	case http.StatusGone:
-		return target == ErrDeleted
+	case http.StatusGone, http.StatusConflict: // A verification and a confirmation give a retained video 409.
+		isRetained := strings.Contains(e.Detail, videoid.ErrRetained.Error())
+		return target == ErrRetained && isRetained || target == ErrDeleted && (isRetained || e.StatusCode == http.StatusGone)
 	case http.StatusUnavailableForLegalReasons:
 		return target == ErrBlocked
 	case http.StatusRequestEntityTooLarge:
@@ -107,6 +112,7 @@ func readStatusError(endpoint, method string, response *http.Response, body io.R
 		Detail:     details.Detail,
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"), time.Now()),
 		location:   response.Header.Get("Location"),
+		entityTag:  response.Header.Get("ETag"),
 		isShedRead: method == http.MethodGet && response.StatusCode == http.StatusServiceUnavailable &&
 			strings.HasPrefix(details.Detail, httputil.OverloadDetailPrefix),
 	}

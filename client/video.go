@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
@@ -100,24 +99,6 @@ func (c *Client) Stat(ctx context.Context, id string) (Video, error) {
 		return Video{}, fmt.Errorf("stat video %s: %w", parsedID.GetLabel(), err)
 	}
 	return describeVideo(parsedID), nil
-}
-
-// Delete returns once the deletion is durable. It is idempotent, and needs the
-// delete token or the admin token. The cluster refuses a video of the S3 gateway
-// unless Options.DeletesS3Videos is set.
-func (c *Client) Delete(ctx context.Context, id string) error {
-	parsedID, err := parseID(id)
-	if err != nil {
-		return err
-	}
-	deletion := request{method: http.MethodDelete, path: getVideoPath(parsedID), header: c.newAuthorizedHeader()}
-	if c.options.DeletesS3Videos {
-		deletion.path += "?" + httputil.ForceS3Parameter + "=true"
-	}
-	if err := c.executeRequest(ctx, c.endpoints, deletion, nil); err != nil {
-		return fmt.Errorf("delete video %s: %w", parsedID.GetLabel(), err)
-	}
-	return nil
 }
 
 // Demote returns once a video is in the cold tier, unless an operator has pinned it.

@@ -45,12 +45,14 @@ paths:
       operationId: listVideos
       tags: [admin]
       servers: &admin [{url: "http://127.0.0.1:7001", description: Admin listener}]
-      summary: List all durable videos
+      summary: List the durable videos that are not deleted, or the hidden ones
       security: [{listToken: []}, {adminToken: []}]
-      parameters: &pageParameters
-        - {name: cursor, in: query, description: The next_cursor of the previous page, allowEmptyValue: true, schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
-        - {name: part, in: query, description: "INDEX/COUNT, with an INDEX from 0", schema: {type: string, default: 0/1}}
+      parameters:
+        - &cursorParameter {name: cursor, in: query, description: The next_cursor of the previous page, allowEmptyValue: true, schema: {type: string}}
+        - &limitParameter {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
+        - &partParameter {name: part, in: query, description: "INDEX/COUNT, with an INDEX from 0", schema: {type: string, default: 0/1}}
+        - {name: state, in: query, description: Lists the blocked videos or the restorable deleted ones, schema: {type: string, enum: [blocked, retained]}}
+        - {name: deleted_since, in: query, description: Lists the restorable videos that were deleted since then, schema: {type: string, format: date-time}}
       responses: &pageResponses
         "200":
           description: One page
@@ -61,6 +63,16 @@ paths:
                 required: [ids, next_cursor]
                 properties:
                   ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+                  states:
+                    description: One for each ID, if the request has state or deleted_since
+                    type: array
+                    items:
+                      type: object
+                      required: [blocked]
+                      properties:
+                        blocked: {type: boolean}
+                        deleted_at: {type: string, format: date-time}
+                        retained_until: {type: string, format: date-time}
                   next_cursor: {type: string, description: Empty on the last page}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -273,10 +285,26 @@ paths:
       operationId: listTombstones
       tags: [admin]
       servers: *admin
-      summary: List all deleted videos
+      summary: List the permanently deleted videos
       security: [{listToken: []}, {adminToken: []}]
-      parameters: *pageParameters
+      parameters: [*cursorParameter, *limitParameter, *partParameter]
       responses: *pageResponses
+
+  /v1/blocks/{id}:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    put:
+      operationId: importBlock
+      tags: [admin]
+      servers: *admin
+      summary: Block a video that a cluster with the same cluster key issued, before its import
+      responses:
+        "200": {description: The block is durable, content: {application/json: {schema: {$ref: "#/components/schemas/StoredVideo"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: "The upgrade is not finalized, or the video is a part of the S3 gateway's index", content: *problem}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "422": {description: The placement group is beyond the first 65536, content: *problem}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/tombstones/{id}:
     parameters: [{$ref: "#/components/parameters/ID"}]

@@ -38,12 +38,14 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Copy every video to a directory, for backup or for import",
 		Long: `Copy every video to DIRECTORY, as one verified file named after its ID, and record
-the ID of every deleted video. It needs a list or admin token.
+the ID of every deleted and every blocked video. It needs a list or admin token,
+and the admin token to copy a blocked video.
 
 Run it again to resume or to update the export: it verifies the files that exist,
 downloads the missing and the damaged ones, and moves those of deleted videos to
-DIRECTORY/deleted, which may be emptied. The export is complete only if the exit
-code is 0. It does not hold the cluster key: back up the authority directory too.
+DIRECTORY/deleted, which may be emptied, once their delete.retention has ended.
+The export is complete only if the exit code is 0. It does not hold the cluster
+key: back up the authority directory too.
 
 With an S3 gateway, run 'coralreel-s3 collection pause' a minute earlier: the export
 fails if an S3 video is collected before it is copied. Part 0 has all S3 videos.`,
@@ -81,6 +83,10 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 	text := fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s tombstones, %s failed.",
 		formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted),
 		formatInteger(summary.Tombstones), formatInteger(summary.Failed))
+	if summary.Blocks+summary.Retained > 0 {
+		text += fmt.Sprintf("\n%s blocked, %s deleted but kept in the export for a restore.",
+			formatInteger(summary.Blocks), formatInteger(summary.Retained))
+	}
 	if !summary.S3Time.IsZero() {
 		text += "\nAfter an import, restore the S3 names with: coralreel-s3 rebuild --manifest " + quoteShellWord(archive.GetManifestPath(directory))
 	}

@@ -18,12 +18,13 @@ func newImportCommand() *cobra.Command {
 		Short: "Store the videos of an export under their original IDs",
 		Long: `Store the videos of an export under their original IDs, each as durably as an
 upload and then demoted, and delete those that were deleted before the export.
-It needs the admin token.
+A video that was blocked is blocked before it is stored. It needs the admin token.
 
 The cluster must have the cluster key of the exported one ('coralreel init
 --authority'), and the space; its size and stripe width may differ. Videos that
 it has already, or has deleted, are skipped without a transfer, so running the
-command again resumes it.`,
+command again resumes it. An import undoes no deletion: if it stores no video and
+skips a deleted one, it fails. Use 'coralreel restore' for that.`,
 		Example: `  coralreel import /backup/library
   coralreel import /backup/library --endpoint https://east-0.example.com:7000 --json`,
 	}

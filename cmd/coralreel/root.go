@@ -19,8 +19,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.SetUsageTemplate(root.UsageTemplate() + commandline.ExitCodeHelp)
-	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newListCommand(),
-		newUploadURLCommand(), newReadURLCommand(), newPlayURLsCommand(), newExportCommand(), newImportCommand())
+	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newRestoreCommand(), newBlockCommand(),
+		newUnblockCommand(), newListCommand(), newUploadURLCommand(), newReadURLCommand(), newPlayURLsCommand(), newExportCommand(), newImportCommand())
 	addHelpSection(root, "Operations", newStatusCommand(), newExplainCommand(), newPromoteCommand(), newDemoteCommand(), newClusterCommand(),
 		newRoutesCommand())
 	addHelpSection(root, "Deployment", newInitCommand(), newSecretsCommand(), newNodeCommand(), newControllerCommand())

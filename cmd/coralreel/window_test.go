@@ -30,7 +30,7 @@ func TestBulkDeletesExceedTheDefaultConcurrencyOnlyOnIdleCores(t *testing.T) {
 			var activeCount, peakCount, sentCount int
 			var longestQueueTime time.Duration
 			idleAt := time.Now()
-			batch := newDeleteBatch(deleteCount, testCase.concurrency, func(context.Context, int) error {
+			batch := newChangeBatch(deleteCount, testCase.concurrency, func(context.Context, int) error {
 				mutex.Lock()
 				activeCount++
 				sentCount++
@@ -60,7 +60,7 @@ func TestCanceledBulkDeleteSendsNoWaitingRequest(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		requests := make(chan int, 1000)
-		batch := newDeleteBatch(cap(requests), 256, func(ctx context.Context, index int) error {
+		batch := newChangeBatch(cap(requests), 256, func(ctx context.Context, index int) error {
 			requests <- index
 			<-ctx.Done()
 			return ctx.Err()

@@ -1,11 +1,14 @@
 // Package archive exports a library to a directory, and imports it again under the same IDs.
 //
-// Format version 2:
+// Format version 3:
 //
-//	DIRECTORY/manifest.json               {"format": "coralreel-export", "version": 2, "complete": true,
-//	                                       "videos": COUNT, "size_bytes": SUM, "tombstones": COUNT}
+//	DIRECTORY/manifest.json               {"format": "coralreel-export", "version": 3, "complete": true,
+//	                                       "videos": COUNT, "size_bytes": SUM, "tombstones": COUNT, "blocks": COUNT}
 //	DIRECTORY/videos/GROUP/BUCKET/ID      the bytes of one video; GROUP has 10 digits and BUCKET 2
 //	DIRECTORY/tombstones/GROUP/BUCKET/ID  an empty file for each deleted video; it overrides videos/
+//	DIRECTORY/blocks/GROUP/BUCKET/ID      an empty file for each blocked video; an import blocks it before it stores it
+//	DIRECTORY/retained/GROUP/BUCKET/ID    an empty file for each file of videos/ whose video is deleted, but can be restored;
+//	                                      an import skips that video, and does not delete it
 //	DIRECTORY/deleted/ID                  the bytes of videos deleted since an earlier export; never imported
 //	DIRECTORY/incomplete/                 downloads in progress
 //	DIRECTORY/incomplete/added/           like tombstones/, for each ID that a complete manifest does not count yet
@@ -14,6 +17,7 @@
 // The manifest of an export of one part of the library also has "part": "INDEX/COUNT". That of an export with S3 videos
 // has "s3_journal_ids", which define the moment whose S3 names it restores, and that moment's "s3_time".
 //
+// Version 2 has neither blocks/ nor retained/. An export keeps that version until it has a hidden video.
 // Version 1 has no tombstones/. The names in its deleted/ are the only deletions that it knows.
 //
 // An ID holds the size and the root digest of its video, so a file's name verifies its content.
@@ -43,11 +47,15 @@ import (
 
 const (
 	formatName    = "coralreel-export"
-	formatVersion = 2
+	formatVersion = 3
+	// minWrittenVersion is that of an export without blocks/.
+	minWrittenVersion = 2
 
 	manifestFileName        = "manifest.json"
 	videoDirectoryName      = "videos"
 	tombstoneDirectoryName  = "tombstones"
+	blockDirectoryName      = "blocks"
+	retainedDirectoryName   = "retained"
 	deletedDirectoryName    = "deleted"
 	incompleteDirectoryName = "incomplete"
 	addedDirectoryName      = "added"
@@ -64,6 +72,7 @@ type Manifest struct {
 	Videos     int64        `json:"videos"`
 	SizeBytes  int64        `json:"size_bytes"`
 	Tombstones int64        `json:"tombstones"`
+	Blocks     int64        `json:"blocks,omitzero"`
 	Part       videoid.Part `json:"part,omitzero"`
 	S3Moment
 	// readErr is why the manifest had to be inferred.
@@ -145,7 +154,11 @@ func inferManifest(directory string, readErr error) (Manifest, error) {
 }
 
 func writeManifest(directory string, manifest Manifest) error {
-	manifest.Format, manifest.Version = formatName, formatVersion
+	version, err := getRequiredVersion(directory)
+	if err != nil {
+		return err
+	}
+	manifest.Format, manifest.Version = formatName, version
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err == nil {
 		err = renameio.WriteFile(GetManifestPath(directory), append(data, '\n'), fileMode, renameio.WithTempDir(directory))

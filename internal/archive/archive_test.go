@@ -25,12 +25,13 @@ type mockCluster struct {
 	mutex    sync.Mutex
 	videos   map[videoid.ID][]byte
 	failures map[videoid.ID]error
+	blocked  map[videoid.ID]bool
 
 	listErr error
 }
 
 func newMockCluster(videoCount int) (*mockCluster, []videoid.ID) {
-	cluster := &mockCluster{videos: map[videoid.ID][]byte{}, failures: map[videoid.ID]error{}}
+	cluster := &mockCluster{videos: map[videoid.ID][]byte{}, failures: map[videoid.ID]error{}, blocked: map[videoid.ID]bool{}}
 	for index := range videoCount {
 		sizeBytes := 1 + index
 		if index < 3 {
@@ -72,6 +73,9 @@ func (cluster *mockCluster) ImportTombstone(_ context.Context, id videoid.ID) er
 
 func (cluster *mockCluster) Download(_ context.Context, text string, destination io.Writer) (int64, error) {
 	id, _ := videoid.Parse(text)
+	if cluster.blocked[id] {
+		return 0, client.ErrBlocked
+	}
 	content := cluster.videos[id]
 	if cluster.failures[id] != nil {
 		content = content[:len(content)/2]
@@ -82,6 +86,9 @@ func (cluster *mockCluster) Download(_ context.Context, text string, destination
 
 func (cluster *mockCluster) Stat(_ context.Context, text string) (client.Video, error) {
 	id, _ := videoid.Parse(text)
+	if cluster.blocked[id] && cluster.failures[id] == nil {
+		return client.Video{}, client.ErrBlocked
+	}
 	return client.Video{}, cluster.failures[id]
 }
 
@@ -223,7 +230,7 @@ func TestUnsuitableDirectoriesAreRefused(t *testing.T) {
 	h.checkImport(cluster, Summary{}, "is not an export")
 	for manifest, expectedMessage := range map[string]string{
 		`{"name": "a web application"}`:                "is not an export",
-		`{"format": "coralreel-export", "version": 3}`: "version=3",
+		`{"format": "coralreel-export", "version": 4}`: "version=4",
 	} {
 		h.writeFile(filepath.Join(h.directory, manifestFileName), []byte(manifest))
 		h.checkExport(cluster, Summary{}, expectedMessage)

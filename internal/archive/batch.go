@@ -38,11 +38,15 @@ type Summary struct {
 	// Present videos were at the destination already.
 	Present      int64 `json:"present"`
 	PresentBytes int64 `json:"present_bytes"`
-	// Deleted videos have a tombstone in the cluster, and are left out.
+	// Deleted videos are deleted in the cluster or in the export, and are left out.
 	Deleted int64 `json:"deleted"`
-	Failed  int64 `json:"failed"`
+	// Retained videos are deleted too, but the export keeps their files for a restore. An import skips them.
+	Retained int64 `json:"retained"`
+	Failed   int64 `json:"failed"`
 	// Tombstones counts the deletions that the destination has from the source after the run.
 	Tombstones int64 `json:"tombstones"`
+	// Blocks counts those of a complete export, or those that an import has written.
+	Blocks int64 `json:"blocks"`
 	// S3Time is Manifest.S3Time, after a successful run.
 	S3Time time.Time `json:"s3_time,omitzero"`
 }
@@ -133,6 +137,9 @@ func (batch *batch) recordOutcome(id videoid.ID, isNew bool, err error) {
 	batch.mutex.Lock()
 	defer batch.mutex.Unlock()
 	switch {
+	case errors.Is(err, errFileRetained):
+		batch.summary.Retained++
+		return // The manifest's size leaves it out, and so does the progress.
 	case errors.Is(err, client.ErrDeleted):
 		batch.summary.Deleted++
 	case err != nil:

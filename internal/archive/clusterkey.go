@@ -49,7 +49,7 @@ func checkClusterKey(ctx context.Context, ids []videoid.ID, probe func(context.C
 	}
 	for range ids {
 		switch result := <-results; {
-		case result == nil || errors.Is(result, client.ErrDeleted):
+		case result == nil || errors.Is(result, client.ErrDeleted) || errors.Is(result, client.ErrBlocked):
 			isAccepted, err = true, nil
 			cancel()
 		case !isAccepted && !errors.Is(err, client.ErrNotFound):

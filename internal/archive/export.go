@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -26,6 +27,10 @@ type Source interface {
 	ListPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error]
 	// ListDeletedPart yields the deleted videos.
 	ListDeletedPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error]
+	ListBlocked(ctx context.Context, part client.Part) iter.Seq2[client.HiddenVideo, error]
+	GetState(ctx context.Context, id string) (client.State, error)
+	// DownloadHidden returns nil only if the bytes that it has written are verified.
+	DownloadHidden(ctx context.Context, id string, destination io.Writer) error
 	// Download writes only verified bytes.
 	Download(ctx context.Context, id string, destination io.Writer) (int64, error)
 	Stat(ctx context.Context, id string) (client.Video, error)
@@ -41,10 +46,12 @@ type exporter struct {
 	// earlier is the manifest that stays in force unless this run completes.
 	earlier Manifest
 	s3      *s3Snapshot
+	// raiseVersion is that function for Directory, run at most once.
+	raiseVersion func() error
 }
 
-// Export brings options.Directory up to date with source: it records the tombstones, downloads the missing
-// and the damaged videos, and moves the deleted ones to deleted/. Its memory grows only with the S3 journal.
+// Export brings options.Directory up to date with source: it records the tombstones and the blocks, downloads the missing and
+// the damaged videos, and moves the purged ones to deleted/. Its memory grows only with the S3 journal and the ended blocks.
 func Export(ctx context.Context, source Source, options Options) (Summary, error) {
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
@@ -52,6 +59,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	}
 	defer lock.Close()
 	exporter := exporter{Options: options, source: source, s3: new(s3Snapshot)}
+	exporter.raiseVersion = sync.OnceValue(func() error { return raiseVersion(options.Directory) })
 	if exporter.earlier, err = readEarlierManifest(options.Directory, options.Part); err != nil {
 		return Summary{}, err
 	}
@@ -65,6 +73,9 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	summary, err := copyTombstones(ctx, options, exporter.listSource(ctx, source.ListDeletedPart), exporter.recordDeletion)
 	if err != nil {
 		return summary, err
+	}
+	if blocks, err := copyTombstones(ctx, options, exporter.listSource(ctx, exporter.listBlockedPart), exporter.recordBlock); err != nil {
+		return Summary{Failed: blocks.Failed}, err
 	}
 	if err := exporter.listS3Journal(ctx); err != nil {
 		return Summary{}, err
@@ -81,11 +92,15 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 
 // completeExport replaces the earlier manifest, once the directory has every video of this run.
 func (exporter exporter) completeExport(ctx context.Context, summary Summary) (_ Summary, err error) {
+	unblockedIDs, blockCount, err := exporter.findEndedBlocks(ctx)
+	if err != nil {
+		return summary, err
+	}
 	moment, err := exporter.commitS3Snapshot(ctx)
 	if err != nil {
 		return summary, err
 	}
-	if summary.Tombstones, err = countTombstones(exporter.Directory); err != nil {
+	if summary.Tombstones, err = countIDs(listTombstones(exporter.Directory, formatVersion)); err != nil {
 		return summary, err
 	}
 	// In the other order, a crash would leave IDs marked as added that the manifest counts.
@@ -93,13 +108,19 @@ func (exporter exporter) completeExport(ctx context.Context, summary Summary) (_
 		return summary, err
 	}
 	err = writeManifest(exporter.Directory, Manifest{
-		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
-		Tombstones: summary.Tombstones, Part: exporter.Part, S3Moment: moment,
+		IsComplete: true, Videos: summary.Copied + summary.Present + summary.Retained, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
+		Tombstones: summary.Tombstones, Blocks: blockCount, Part: exporter.Part, S3Moment: moment,
 	})
-	if err == nil {
-		summary.S3Time = moment.S3Time
+	if err != nil {
+		return summary, err
 	}
-	return summary, err
+	for _, id := range unblockedIDs { // The earlier manifest has counted them.
+		if err := removeMarker(getBlockPath(exporter.Directory, id)); err != nil {
+			return summary, err
+		}
+	}
+	summary.Blocks, summary.S3Time = blockCount, moment.S3Time
+	return summary, nil
 }
 
 // lockDirectory creates directory if needed, and excludes other exports until the result is closed.
@@ -171,7 +192,7 @@ func (exporter exporter) checkIssued(ctx context.Context, id videoid.ID) error {
 	return err
 }
 
-// prepareDirectory turns an empty directory, or an earlier export, into an export of formatVersion.
+// prepareDirectory turns an empty directory, or an earlier export, into an export of at least minWrittenVersion.
 func (exporter exporter) prepareDirectory(ctx context.Context) error {
 	directory, manifest := exporter.Directory, exporter.earlier
 	if manifest.Version == 1 {
@@ -291,6 +312,10 @@ func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew 
 		err = fmt.Errorf("the cluster does not serve it, so its file is kept: %w", err)
 	}
 	switch isDeleted := errors.Is(err, client.ErrDeleted); {
+	case err == nil:
+		return isNew, removeMarker(getRetainedPath(exporter.Directory, id))
+	case errors.Is(err, client.ErrRetained):
+		return false, exporter.recordRetained(id)
 	case isDeleted && isS3Content(id) && !isNew: // The names of the snapshot may need it, so it stays until the next run.
 		return false, nil
 	case isDeleted && isS3Content(id):
@@ -334,6 +359,9 @@ func (exporter exporter) moveToDeleted(id videoid.ID) error {
 	if err := exporter.writeTombstone(id); err != nil {
 		return err
 	}
+	if err := removeMarker(getRetainedPath(exporter.Directory, id)); err != nil {
+		return err
+	}
 	path := getVideoPath(exporter.Directory, id)
 	// An operator may remove this directory for a takedown at any time.
 	deletedDirectory := filepath.Join(exporter.Directory, deletedDirectoryName)
@@ -353,6 +381,21 @@ func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path s
 	if err := exporter.markAdded(id); err != nil {
 		return err
 	}
+	err := exporter.writeVideoFile(path, func(file io.Writer) error {
+		_, err := exporter.source.Download(ctx, id.String(), file)
+		return err
+	})
+	switch {
+	case errors.Is(err, client.ErrBlocked):
+		return exporter.downloadBlocked(ctx, id, path)
+	case errors.Is(err, client.ErrDeleted) && !id.GetMediaType().IsS3(): // No S3 video has a retention.
+		return exporter.confirmDeletion(ctx, id)
+	}
+	return err
+}
+
+// writeVideoFile creates path only if download succeeds.
+func (exporter exporter) writeVideoFile(path string, download func(io.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 		return err
 	}
@@ -360,7 +403,7 @@ func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path s
 	if err != nil {
 		return err
 	}
-	if _, err = exporter.source.Download(ctx, id.String(), pending); err == nil {
+	if err = download(pending); err == nil {
 		err = errors.Join(pending.CloseAtomicallyReplace(), syncTreePath(path))
 	}
 	return errors.Join(err, pending.Cleanup())

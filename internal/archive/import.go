@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -20,13 +21,15 @@ import (
 type Destination interface {
 	// Import returns once content is durable under id. isNew is false if it was already.
 	Import(ctx context.Context, id videoid.ID, content io.ReaderAt) (isNew bool, err error)
+	// ImportBlock returns once the block of id is durable, whether or not the cluster has the video.
+	ImportBlock(ctx context.Context, id videoid.ID) error
 	// ImportTombstone returns once the deletion of id is durable.
 	ImportTombstone(ctx context.Context, id videoid.ID) error
 }
 
 // Import deletes the videos that options.Directory has tombstones for, and then stores those of its videos
 // that destination lacks. It imports what an incomplete export has, and then fails, so that nobody takes the
-// result for the whole library.
+// result for the whole library. It also fails if it stores no video and skips a deleted one.
 //
 // Both lists start with the highest placement group, so that a smaller cluster adds all that it lacks at once.
 func Import(ctx context.Context, destination Destination, options Options) (Summary, error) {
@@ -37,6 +40,9 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	if !manifest.Part.Overlaps(options.Part) {
 		return Summary{}, fmt.Errorf("export %q has only part=%s of the library, which has no video of part=%s: "+
 			"omit --part, or name that part's directory", options.Directory, manifest.Part, options.Part)
+	}
+	if err := checkBlockCount(options.Directory, manifest); err != nil {
+		return Summary{}, err
 	}
 	importer := &importer{directory: options.Directory, destination: destination}
 	// The export of a first part also has the S3 videos of the other parts.
@@ -59,6 +65,7 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	}
 	summary, err := copyAll(ctx, options, videos, importer.importVideo)
 	summary.Tombstones, summary.Failed = deletions.Tombstones, summary.Failed+deletions.Failed
+	summary.Blocks = importer.blockCount.Load()
 	tombstoneCount := summary.Tombstones + otherTombstoneCount
 	var problem string
 	switch videoCount := importer.manifestIDCount.Load() - manifest.Tombstones; {
@@ -78,9 +85,28 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 		problem = "was updated meanwhile, so repeat the import, which may lack S3 videos of the new manifest"
 	default:
 		summary.S3Time = manifest.S3Time
-		return summary, nil
+		return summary, importer.checkRefusals(summary)
 	}
 	return summary, fmt.Errorf("export %q %s; those that it has are imported", options.Directory, problem)
+}
+
+// checkRefusals keeps an attempt to undo deletions with an import from passing for a success.
+func (importer *importer) checkRefusals(summary Summary) error {
+	var causes []string
+	if count := importer.retainedCount.Load(); count > 0 {
+		causes = append(causes, fmt.Sprintf("'coralreel restore' can bring back %d, which 'coralreel list --deleted' prints", count))
+	}
+	if count := importer.purgedCount.Load(); count > 0 {
+		causes = append(causes, fmt.Sprintf("%d are deleted permanently: upload their files under new IDs, or import them into a new cluster", count))
+	}
+	if summary.Retained > 0 {
+		causes = append(causes, fmt.Sprintf("%d were within their retention at the export: restore them in its cluster, "+
+			"or remove the export's directory %s/ to import them into another", summary.Retained, retainedDirectoryName))
+	}
+	if summary.Copied > 0 || len(causes) == 0 {
+		return nil
+	}
+	return errors.New("no video was imported, because an import undoes no deletion: " + strings.Join(causes, "; "))
 }
 
 // hasOtherS3Time reports whether an export has replaced the S3 names of start. It does not wait for an import, which may last days.
@@ -114,6 +140,9 @@ type importer struct {
 	checkKey func() error
 	// manifestIDCount counts the distinct IDs, of videos and of tombstones, that were not added after the manifest.
 	manifestIDCount atomic.Int64
+	blockCount      atomic.Int64
+	// These count the videos that destination has refused as deleted.
+	purgedCount, retainedCount atomic.Int64
 }
 
 func (importer *importer) importTombstone(ctx context.Context, id videoid.ID) error {
@@ -127,9 +156,32 @@ func (importer *importer) importVideo(ctx context.Context, id videoid.ID) (isNew
 	if err := importer.countVideo(id); err != nil {
 		return false, err
 	}
-	path := getVideoPath(importer.directory, id)
-	isNew, err = importFile(ctx, importer.destination, id, path)
-	return isNew, importer.classifyError(err, path)
+	isNew, isBlocked, err := importer.storeVideo(ctx, id)
+	if isBlocked {
+		importer.blockCount.Add(1)
+	}
+	switch {
+	case errors.Is(err, client.ErrRetained):
+		importer.retainedCount.Add(1)
+	case errors.Is(err, client.ErrDeleted) && (isS3Content(id) || !id.GetMediaType().IsS3()): // Each S3 batch deletes a marker.
+		importer.purgedCount.Add(1)
+	}
+	return isNew, importer.classifyError(err, getVideoPath(importer.directory, id))
+}
+
+// storeVideo skips a retained video, and imports a blocked one only once its block is durable.
+func (importer *importer) storeVideo(ctx context.Context, id videoid.ID) (isNew, isBlocked bool, err error) {
+	if isRetained, err := hasFile(getRetainedPath(importer.directory, id)); isRetained || err != nil {
+		return false, false, cmp.Or(err, errFileRetained)
+	}
+	if isBlocked, err = hasFile(getBlockPath(importer.directory, id)); isBlocked {
+		err = importer.destination.ImportBlock(ctx, id)
+	}
+	if err != nil {
+		return false, false, err
+	}
+	isNew, err = importFile(ctx, importer.destination, id, getVideoPath(importer.directory, id))
+	return isNew, isBlocked, err
 }
 
 // countVideo returns client.ErrDeleted for a video with a tombstone, whose import may have failed.
@@ -171,7 +223,7 @@ func (importer *importer) importSample(ctx context.Context) error {
 			return importer.destination.ImportTombstone(ctx, id)
 		}
 		if err == nil {
-			_, err = importFile(ctx, importer.destination, id, getVideoPath(importer.directory, id))
+			_, _, err = importer.storeVideo(ctx, id)
 		}
 		return err
 	})

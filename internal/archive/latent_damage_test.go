@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-func (cluster *mockCluster) VerifyVideo(ctx context.Context, id string) error {
-	_, err := cluster.Stat(ctx, id)
-	return err
+func (cluster *mockCluster) VerifyVideo(_ context.Context, text string) error {
+	id, _ := videoid.Parse(text)
+	return cluster.failures[id]
 }
 
 func (cluster fixedStatCluster) VerifyVideo(context.Context, string) error { return cluster.statErr }

@@ -40,7 +40,8 @@ func listTombstones(directory string, version int) iter.Seq2[videoid.ID, error] 
 	}
 }
 
-// copyTombstones applies copyTombstone to ids in parallel. Only Tombstones and Failed of its result are set.
+// copyTombstones applies copyTombstone to ids, which may also be those of blocks, in parallel.
+// Only Tombstones and Failed of its result are set.
 func copyTombstones(ctx context.Context, options Options, ids iter.Seq2[videoid.ID, error],
 	copyTombstone func(context.Context, videoid.ID) error) (Summary, error) {
 	options.OnProgress = func(int64) {} // Progress counts the bytes of videos.
@@ -48,8 +49,8 @@ func copyTombstones(ctx context.Context, options Options, ids iter.Seq2[videoid.
 	return Summary{Tombstones: summary.Copied, Failed: summary.Failed}, err
 }
 
-func countTombstones(directory string) (count int64, err error) {
-	for _, err := range listTombstones(directory, formatVersion) {
+func countIDs(ids iter.Seq2[videoid.ID, error]) (count int64, err error) {
+	for _, err := range ids {
 		if err != nil {
 			return 0, err
 		}

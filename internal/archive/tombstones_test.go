@@ -22,10 +22,10 @@ func TestDeletionPrevailsOverAnOlderExportInEitherOrder(t *testing.T) {
 	destination, _ := newMockCluster(0)
 	older.checkImport(destination, Summary{Copied: 10}, "")
 	newer.checkImport(destination, Summary{Present: 9, Tombstones: 1}, "")
-	older.checkImport(destination, Summary{Present: 9, Deleted: 1}, "")
+	older.checkImport(destination, Summary{Present: 9, Deleted: 1}, "1 are deleted permanently")
 	destination, _ = newMockCluster(0)
 	newer.checkImport(destination, Summary{Copied: 9, Tombstones: 1}, "")
-	older.checkImport(destination, Summary{Present: 9, Deleted: 1}, "")
+	older.checkImport(destination, Summary{Present: 9, Deleted: 1}, "1 are deleted permanently")
 
 	if err := os.Remove(getTombstonePath(newer.directory, ids[3])); err != nil {
 		t.Fatal(err)

@@ -52,7 +52,12 @@ func (cluster fixedStatCluster) Stat(context.Context, string) (client.Video, err
 	return client.Video{}, cluster.statErr
 }
 
-func (cluster *mockCluster) ConfirmNotDeleted(context.Context, string) error { return nil }
+func (cluster *mockCluster) ConfirmNotDeleted(ctx context.Context, id string) error {
+	if err := cluster.VerifyVideo(ctx, id); errors.Is(err, client.ErrDeleted) {
+		return err
+	}
+	return nil
+}
 
 // overloadedCluster answers every request about a video with 503, as a proxy without a healthy node does.
 type overloadedCluster struct{ fixedStatCluster }

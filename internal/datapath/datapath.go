@@ -137,6 +137,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		GetVisibilityDigest: func(group uint32) wire.Digest { return node.Visibility.GetDigest(group) },
 		GetPinDigest:        func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
 		AreRecordsCurrent:   func(group uint32) bool { return !tracker.IsBehind() && tracker.AreRecordsCurrent(group) },
+		ListVisibility: func(group uint32, after videoid.ID, maxCount int) []visibility.Record {
+			return node.Visibility.ListRecords(group, after, maxCount)
+		},
 	}); err != nil {
 		return nil, err
 	}

@@ -235,6 +235,14 @@ func (checker *apiChecker) checkVisibilityOperations() {
 	for _, operationID := range []string{"readVideo", "describeVideo", "readManifest"} {
 		checker.call(operationID, http.StatusUnavailableForLegalReasons, apiCall{id: id})
 	}
+	checker.call("importBlock", http.StatusOK, apiCall{id: id})
+	if page := checker.call("listVideos", http.StatusOK, apiCall{query: "?state=blocked"}); decodeField(checker.t, page, "ids") != "["+id+"]" {
+		checker.t.Errorf("page=%s, expected only the blocked video", page.Content)
+	}
+	for _, query := range []string{"?state=hidden", "?deleted_since=yesterday", "?state=blocked&deleted_since=2027-01-10T14:30:00Z"} {
+		checker.call("listVideos", http.StatusBadRequest, apiCall{query: query})
+	}
+	checker.call("listVideos", http.StatusOK, apiCall{query: "?deleted_since=2027-01-10T15:30:00%2B01:00"})
 	etag := checker.call("getVideoState", http.StatusOK, apiCall{id: id}).Header["Etag"]
 	checker.call("unblockVideo", http.StatusBadRequest, apiCall{id: id, header: http.Header{"If-Match": {`"other"`}}})
 	checker.call("unblockVideo", http.StatusPreconditionFailed, apiCall{id: id, header: http.Header{"If-Match": {`"state-0"`}}})

@@ -26,6 +26,8 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
+const unknownPathDetail = "the admin API has no such path"
+
 // Options are the dependencies of the admin API.
 type Options struct {
 	Node         *datapath.Node
@@ -59,6 +61,7 @@ func NewHandler(options Options) http.Handler {
 	protected.HandleFunc("GET /v1/videos", server.serveList)
 	protected.HandleFunc("GET /v1/tombstones", server.serveTombstoneList)
 	protected.HandleFunc("PUT /v1/tombstones/{id}", server.serveTombstoneImport)
+	protected.HandleFunc("PUT /v1/blocks/{id}", server.serveBlockImport)
 	protected.HandleFunc("PUT /v1/videos/{id}", requireWholeBody(server.serveImport))
 	protected.HandleFunc("GET /v1/videos/{id}/placement", server.handleVideo(server.getPlacement))
 	protected.HandleFunc("GET /v1/videos/{id}/content", server.serveContent)
@@ -106,7 +109,7 @@ func refuseUnmatched(writer http.ResponseWriter, request *http.Request, routes *
 		}
 	}
 	if len(allowedMethods) == 0 {
-		httputil.WriteProblem(writer, http.StatusNotFound, "the admin API has no such path; "+hint)
+		httputil.WriteProblem(writer, http.StatusNotFound, unknownPathDetail+"; "+hint)
 		return
 	}
 	allowed := strings.Join(allowedMethods, ", ")

@@ -20,6 +20,7 @@ var auditActions = map[string]string{
 	"GET /v1/videos":              "list",
 	"GET /v1/videos/{id}/content": "read_content",
 	"PUT /v1/tombstones/{id}":     "delete",
+	"PUT /v1/blocks/{id}":         "block",
 	"PUT /v1/videos/{id}":         "import",
 	"POST /v1/videos/{id}/demote": "demote",
 	"POST /v1/promotions":         "promote",

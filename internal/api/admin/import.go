@@ -9,7 +9,9 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -19,7 +21,7 @@ const bodyStallTimeout = 30 * time.Second
 
 var errIncompleteBody = errors.New("the body is incomplete")
 
-// ImportResponse is the body of a successful PUT /v1/videos/{id} or /v1/tombstones/{id}.
+// ImportResponse is the body of a successful PUT /v1/videos/{id}, /v1/tombstones/{id} or /v1/blocks/{id}.
 type ImportResponse struct {
 	ID        string `json:"id"`
 	SizeBytes int64  `json:"size_bytes"`
@@ -55,6 +57,26 @@ func (server server) serveTombstoneImport(writer http.ResponseWriter, request *h
 	writeJSON(writer, ImportResponse{ID: id.String(), SizeBytes: id.GetSizeBytes()})
 }
 
+func (server server) serveBlockImport(writer http.ResponseWriter, request *http.Request) {
+	id, isAdmitted := server.admitImportedID(writer, request)
+	if !isAdmitted {
+		return
+	}
+	if id.GetMediaType() == videoid.MediaTypeS3Journal {
+		httputil.WriteProblem(writer, http.StatusConflict, "the video is a part of the S3 gateway's index, which must stay readable")
+		return
+	}
+	audit.GetOperation(request.Context()).RecordStart()
+	switch err := server.Node.ChangeVisibility(request.Context(), []videoid.ID{id}, visibility.Change{Operation: visibility.Block})[0].Err; {
+	case errors.Is(err, visibilitystore.ErrNotFinalized):
+		httputil.WriteProblem(writer, http.StatusConflict, err.Error())
+	case err != nil:
+		writeVideoProblem(writer, err)
+	default:
+		writeJSON(writer, ImportResponse{ID: id.String(), SizeBytes: id.GetSizeBytes()})
+	}
+}
+
 func (server server) serveImport(writer http.ResponseWriter, request *http.Request) {
 	id, isAdmitted := server.admitImportedID(writer, request)
 	if !isAdmitted {
@@ -73,7 +95,7 @@ func (server server) serveImport(writer http.ResponseWriter, request *http.Reque
 	case errors.Is(err, upload.ErrAlreadyStored):
 		writer.Header().Set(httputil.VerificationField, httputil.DeviceVerification)
 		httputil.WriteProblem(writer, http.StatusConflict, err.Error())
-	case errors.Is(err, videoid.ErrDeleted):
+	case errors.Is(err, videoid.ErrDeleted), errors.Is(err, videoid.ErrRetained):
 		httputil.WriteProblem(writer, http.StatusGone, err.Error())
 	default:
 		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())

@@ -8,11 +8,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
@@ -75,8 +77,21 @@ func (c *Client) releaseImported(ctx context.Context, id videoid.ID, isNew bool)
 
 // ImportTombstone makes the deletion of id durable, whether or not the cluster has the video.
 func (importer *Importer) ImportTombstone(ctx context.Context, id videoid.ID) error {
+	return importer.putRecord(ctx, "/v1/tombstones/"+id.String())
+}
+
+// ImportBlock makes the block of id durable, whether or not the cluster has the video.
+func (importer *Importer) ImportBlock(ctx context.Context, id videoid.ID) error {
+	err := importer.putRecord(ctx, "/v1/blocks/"+id.String())
+	if refusal, isStatus := errors.AsType[*client.StatusError](err); isStatus && strings.HasPrefix(refusal.Detail, unknownPathDetail) {
+		return fmt.Errorf("endpoint=%s: %w", refusal.Endpoint, visibilitystore.ErrNotFinalized) // Its 404 says nothing about the cluster key.
+	}
+	return err
+}
+
+func (importer *Importer) putRecord(ctx context.Context, path string) error {
 	return importer.callWithFailover(ctx, func(node *Client) error {
-		return node.callJSON(ctx, importTimeout, http.MethodPut, "/v1/tombstones/"+id.String(), nil, &ImportResponse{})
+		return node.callJSON(ctx, importTimeout, http.MethodPut, path, nil, &ImportResponse{})
 	})
 }
 

@@ -3,12 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,8 +23,6 @@ import (
 )
 
 const (
-	defaultPageSize = 1000
-	maxPageSize     = 50000
 	// MaxPromotionVideos bounds one request for promotion.
 	MaxPromotionVideos = 256
 	maxPromotionBytes  = 1 << 20
@@ -121,60 +117,6 @@ func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, erro
 		return nil, err
 	}
 	return Explanation{Placement: placement, IsDemotionPaused: view.IsDemotionPaused, Regions: server.Node.Heat.Explain(ctx, id)}, nil
-}
-
-func (server server) serveList(writer http.ResponseWriter, request *http.Request) {
-	server.servePage(writer, request, false)
-}
-
-func (server server) serveTombstoneList(writer http.ResponseWriter, request *http.Request) {
-	server.servePage(writer, request, true)
-}
-
-func parsePageQuery(parameters url.Values) (query status.PageQuery, err error) {
-	if cursor := parameters.Get("cursor"); cursor != "" {
-		position, err := base64.RawURLEncoding.DecodeString(cursor)
-		if err != nil || len(position) != len(query.After) {
-			return query, errors.New("cursor must be empty, or the next_cursor of the previous page")
-		}
-		query.After = videoid.ID(position)
-	}
-	query.Limit = defaultPageSize
-	if text := parameters.Get("limit"); text != "" {
-		query.Limit, err = strconv.Atoi(text)
-		if err != nil || query.Limit < 1 || query.Limit > maxPageSize {
-			return query, fmt.Errorf("limit=%q must be an integer from 1 to %d", text, maxPageSize)
-		}
-	}
-	if text := parameters.Get("part"); text != "" {
-		err = query.Part.UnmarshalText([]byte(text))
-	}
-	return query, err
-}
-
-func (server server) servePage(writer http.ResponseWriter, request *http.Request, listsDeleted bool) {
-	query, err := parsePageQuery(request.URL.Query())
-	if err != nil {
-		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
-		return
-	}
-	query.ListsDeleted = listsDeleted
-	page, err := status.ListVideos(request.Context(), server.Node.Network.GetView(), query)
-	if err != nil {
-		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
-		return
-	}
-	body := struct {
-		IDs        []string `json:"ids"`
-		NextCursor string   `json:"next_cursor"`
-	}{IDs: make([]string, len(page.IDs))}
-	for index, id := range page.IDs {
-		body.IDs[index] = id.String()
-	}
-	if page.Next != nil {
-		body.NextCursor = page.Next.String()
-	}
-	writeJSON(writer, body)
 }
 
 // PromotionRequest is the body of POST /v1/promotions.

@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -26,15 +28,35 @@ const (
 
 // PageQuery selects up to Limit videos of Part that sort after After.
 type PageQuery struct {
-	After        videoid.ID
-	Limit        int
-	Part         videoid.Part
-	ListsDeleted bool
+	After videoid.ID
+	Limit int
+	Part  videoid.Part
+	// At most one of these is set. By default a page has the videos that are not deleted, including the blocked ones.
+	// ListsDeleted selects the tombstones, and ListsRetained the deletions since DeletedSince that a restore can undo.
+	ListsDeleted, ListsBlocked, ListsRetained bool
+	DeletedSince                              time.Time
+}
+
+// ListsHidden reports whether the query selects videos by their visibility records.
+func (query PageQuery) ListsHidden() bool { return query.ListsBlocked || query.ListsRetained }
+
+func (query PageQuery) selectsVideo(hasTombstone bool, value visibility.Value) bool {
+	switch {
+	case hasTombstone || query.ListsDeleted:
+		return hasTombstone && query.ListsDeleted
+	case query.ListsBlocked:
+		return value.IsBlocked
+	case query.ListsRetained:
+		return value.IsDeleted() && value.DeletedAtUnixMillis >= query.DeletedSince.UnixMilli()
+	}
+	return !value.IsDeleted()
 }
 
 // Page is part of the library, in ID order. It may be short, or even empty, before the last page.
 type Page struct {
 	IDs []videoid.ID
+	// Records has the record of each of IDs, if the query ListsHidden.
+	Records []visibility.Record
 	// Next is the position after which the next page starts, or nil after the last page.
 	Next *videoid.ID
 }
@@ -59,13 +81,13 @@ func ListVideos(ctx context.Context, view peer.View, query PageQuery) (Page, err
 			return Page{}, err
 		}
 		for _, groupPage := range groupPages {
-			page.IDs = append(page.IDs, groupPage.IDs...)
+			page.IDs, page.Records = append(page.IDs, groupPage.IDs...), append(page.Records, groupPage.Records...)
 			maxVideoCount = max(maxVideoCount, len(groupPage.IDs))
 			if len(page.IDs) >= query.Limit {
-				return Page{IDs: page.IDs[:query.Limit], Next: &page.IDs[query.Limit-1]}, nil
+				return Page{IDs: page.IDs[:query.Limit], Records: page.Records[:min(len(page.Records), query.Limit)], Next: &page.IDs[query.Limit-1]}, nil
 			}
 			if groupPage.Next != nil {
-				return Page{IDs: page.IDs, Next: groupPage.Next}, nil
+				return Page{IDs: page.IDs, Records: page.Records, Next: groupPage.Next}, nil
 			}
 		}
 		groups = groups[batchCount:]
@@ -143,36 +165,56 @@ func listGroup(ctx context.Context, view peer.View, group uint32, query PageQuer
 }
 
 // mergeCandidateLists merges the lists of the group's candidates. An acknowledged video has a replica, a commit marker
-// or a tombstone on at least one of them, if no more than a region plus two machines are missing.
-func mergeCandidateLists(ctx context.Context, view peer.View, group uint32, query PageQuery) (page Page, err error) {
-	limit := query.Limit
-	request := &wire.ListVideosRequest{Group: group, Limit: limit}
+// or a tombstone on at least one of them, if no more than a region plus two machines are missing. So has its last acknowledged record.
+func mergeCandidateLists(ctx context.Context, view peer.View, group uint32, query PageQuery) (Page, error) {
+	request := &wire.ListVideosRequest{Group: group, Limit: query.Limit, NeedsRecord: query.ListsHidden()}
 	if query.After.GetGroup() == group {
 		request.After = query.After
 	}
-	var merged []wire.ListedVideo
+	var responses []*wire.ListVideosResponse
 	answers := map[clustermap.NodeIndex]*wire.ListVideosResponse{}
 	for _, reply := range queryCandidates(ctx, view, request) {
-		if reply.Err != nil {
-			continue
-		}
-		answers[reply.Node] = reply.Response
-		videos := reply.Response.Videos
-		merged = mergeLists(merged, videos)
-		// Beyond the end of a full list, that holder's videos are still unknown.
-		if len(videos) == limit && (page.Next == nil || videoid.Compare(videos[limit-1].ID, *page.Next) < 0) {
-			page.Next = new(videos[limit-1].ID)
+		if reply.Err == nil {
+			answers[reply.Node], responses = reply.Response, append(responses, reply.Response)
 		}
 	}
 	if missing := findMissingSlots(view.Map, group, answers); !view.IsWithinFaultBudget(group, missing) {
 		return Page{}, explainMissingSlots(view, group, missing, func(node clustermap.NodeIndex) bool { return answers[node] != nil })
 	}
-	for _, video := range merged {
-		if video.IsDeleted == query.ListsDeleted && (page.Next == nil || videoid.Compare(video.ID, *page.Next) <= 0) {
-			page.IDs = append(page.IDs, video.ID)
+	return buildPage(responses, query), nil
+}
+
+// buildPage takes the responses of one group's candidates.
+func buildPage(responses []*wire.ListVideosResponse, query PageQuery) (page Page) {
+	// Beyond the end of a full list, that holder's videos or records are still unknown.
+	endPageAt := func(id videoid.ID) {
+		if page.Next == nil || videoid.Compare(id, *page.Next) < 0 {
+			page.Next = &id
 		}
 	}
-	return page, nil
+	var merged []wire.ListedVideo
+	records := map[videoid.ID]visibility.Record{}
+	for _, response := range responses {
+		merged = mergeLists(merged, response.Videos)
+		for _, record := range response.Records {
+			records[record.ID] = visibility.MergeRecords(records[record.ID], record)
+		}
+		if len(response.Videos) == query.Limit {
+			endPageAt(response.Videos[query.Limit-1].ID)
+		}
+		if len(response.Records) == query.Limit {
+			endPageAt(response.Records[query.Limit-1].ID)
+		}
+	}
+	for _, video := range merged {
+		if record := records[video.ID]; query.selectsVideo(video.IsDeleted, record.Value) &&
+			(page.Next == nil || videoid.Compare(video.ID, *page.Next) <= 0) {
+			if page.IDs = append(page.IDs, video.ID); query.ListsHidden() {
+				page.Records = append(page.Records, record)
+			}
+		}
+	}
+	return page
 }
 
 // mergeLists returns the union of two lists in ID order. A video is deleted if either list says so.

@@ -3,7 +3,10 @@ package localstore
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -13,7 +16,7 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, err
 	}
 	wasSynced, wasIntact := local.describeCoverage(request.Group)
-	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
+	videos, records, err := local.listVideos(request)
 	if err != nil {
 		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
 	}
@@ -22,13 +25,32 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, wire.ErrStale
 	}
 	isSynced, isIntact := local.describeCoverage(request.Group) // A volume may have failed meanwhile.
-	response := &wire.ListVideosResponse{
-		IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: make([]wire.ListedVideo, len(entries)), IsVerified: true,
+	return &wire.ListVideosResponse{
+		IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: videos, Records: records, IsVerified: true,
+	}, nil
+}
+
+// listVideos reads the records first, because a tombstone precedes the removal of its video's record.
+func (local *Store) listVideos(request *wire.ListVideosRequest) (videos []wire.ListedVideo, records []visibility.Record, err error) {
+	if local.ListVisibility != nil {
+		records = local.ListVisibility(request.Group, request.After, request.Limit)
 	}
+	if request.NeedsRecord {
+		for _, record := range records {
+			videos = append(videos, wire.ListedVideo{ID: record.ID, IsDeleted: local.HasTombstone(record.ID)})
+		}
+		return videos, records, nil
+	}
+	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
+	videos = make([]wire.ListedVideo, len(entries))
 	for index, entry := range entries {
-		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}
+		videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}
 	}
-	return response, nil
+	if len(entries) > 0 && len(entries) == request.Limit {
+		lastID := entries[len(entries)-1].ID
+		records = slices.DeleteFunc(records, func(record visibility.Record) bool { return videoid.Compare(record.ID, lastID) > 0 })
+	}
+	return videos, records, err
 }
 
 // describeCoverage returns the flags of wire.ListVideosResponse. Until the node serves the group, its table may come from an

@@ -47,6 +47,8 @@ type Options struct {
 	AreRecordsCurrent func(group uint32) bool
 	// GetVisibility returns this node's record of a video as its candidate, and does not block. If it is nil, there are none.
 	GetVisibility func(id videoid.ID) visibility.Record
+	// ListVisibility is visibilitystore.Store.ListRecords. It may be nil too.
+	ListVisibility func(group uint32, after videoid.ID, maxCount int) []visibility.Record
 	// OnDeletion runs for videos whose tombstones this node has just learned of.
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.

@@ -55,14 +55,14 @@ func (s ClientStore) UploadJournalVideo(ctx context.Context, video []byte) (stri
 	// fsck finds the other duplicates. An export cannot tell their deletion from that of a segment that it needs.
 	return runHedged(ctx, delay, upload, func(ctx context.Context, videoID string) {
 		if hasMarkerSize(videoID) {
-			_ = s.Client.Delete(ctx, videoID)
+			_ = s.Purge(ctx, videoID)
 		}
 	})
 }
 
 // Delete implements Store.
 func (s ClientStore) Delete(ctx context.Context, videoID string) error {
-	return runHedgedRequest(ctx, hedgeDelay, s.Client.Delete, videoID)
+	return runHedgedRequest(ctx, hedgeDelay, s.Purge, videoID)
 }
 
 // ConfirmNotDeleted implements Store.

@@ -79,7 +79,7 @@ func (c *Cluster) probeNodes(ctx context.Context, client *http.Client, token str
 	if !bytes.Equal(actualContent, content) {
 		return fmt.Errorf("read probe from %s: actual=%.100q expected=%q", reader.Name, actualContent, content)
 	}
-	_, err = retryRequest(uploader, http.MethodDelete, "/v1/videos/"+video.ID, nil)
+	_, err = retryRequest(uploader, http.MethodDelete, "/v1/videos/"+video.ID+"?purge=true", nil)
 	return err
 }
 

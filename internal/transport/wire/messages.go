@@ -459,9 +459,10 @@ type RecordList struct {
 
 // ListVideosRequest asks for the first Limit videos of a group that sort after After.
 type ListVideosRequest struct {
-	Group uint32
-	After videoid.ID
-	Limit int
+	Group       uint32
+	After       videoid.ID
+	Limit       int
+	NeedsRecord bool // Selects the videos of which the node has a visibility record, whether or not it stores them.
 }
 
 // ListedVideo is a video that a replica candidate knows.
@@ -477,6 +478,8 @@ type ListVideosResponse struct {
 	IsIntact   bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
 	Reserved   bool
 	IsVerified bool // As in Summary.
+	// Records are the node's first Limit visibility records after After. They end with Videos if that has Limit elements.
+	Records []visibility.Record
 }
 
 // Announcement spreads deletions to every cache.

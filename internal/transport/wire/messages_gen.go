@@ -1978,11 +1978,12 @@ func (z *ListRecordsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVideosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Group)
 	o = msgp.AppendBytes(o, (z.After)[:])
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendBool(o, z.NeedsRecord)
 	return
 }
 
@@ -2019,6 +2020,14 @@ func (z *ListVideosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2033,15 +2042,15 @@ func (z *ListVideosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVideosRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.IsSynced)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Videos)))
 	for za0001 := range z.Videos {
@@ -2053,6 +2062,14 @@ func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsIntact)
 	o = msgp.AppendBool(o, z.Reserved)
 	o = msgp.AppendBool(o, z.IsVerified)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0003 := range z.Records {
+		o, err = (*encodedRecord)(&z.Records[za0003]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -2148,6 +2165,31 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Records) >= int(zb0004) {
+			z.Records = (z.Records)[:zb0004]
+		} else {
+			z.Records = make([]visibility.Record, zb0004)
+		}
+		for za0003 := range z.Records {
+			bts, err = (*encodedRecord)(&z.Records[za0003]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2162,7 +2204,10 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVideosResponse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Records {
+		s += (*encodedRecord)(&z.Records[za0003]).Msgsize()
+	}
 	return
 }
 
