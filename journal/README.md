@@ -95,6 +95,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Batching releases, and keeping the idle timeout](batched-releases.md)
 - [Upload weights that follow free space](upload-weights.md)
 - [Growth without a hot new cell: moves against replica groups](growth.md)
+- [Planning exchanges between cells, and the upload limit](cell-exchange-planner.md)
 - [The cost of an upload and its demotion](write-cost.md)
 
 ## Storage and repair

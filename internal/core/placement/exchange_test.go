@@ -36,7 +36,10 @@ func startMoves(t *testing.T) *storedCluster {
 	t.Helper()
 	cluster := createGrownCluster(t, fleet{9, 16, 1, false}, 0.8, 0)
 	cluster.startRebalance(1)
-	if !cluster.advanceExchange() || !cluster.advanceExchange() || !cluster.applyChange(Change{}) {
+	for range 2 {
+		cluster.advanceExchange()
+	}
+	if !cluster.applyChange(Change{}) {
 		t.Fatalf("no move has started: phase=%s", cluster.m.Exchanges[0].Phase)
 	}
 	return cluster

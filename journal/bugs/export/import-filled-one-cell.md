@@ -8,7 +8,7 @@
 
 **Cost.** None. Existing maps are unchanged.
 
-**Still open** for a destination that got its cells by growth or from an earlier release, because a group stays in its cell. Import into a cluster that `init` has created at its final size.
+**A destination that got its cells by growth** or from an earlier release still fills its first cells first. [`cluster rebalance`](../../cell-exchange-planner.md) then spreads those groups, and the import resumes.
 
 **Tried and undone: moving groups between cells.** A prototype let a holder be outside its group's cell at format version 3, interleaved the groups again on request, and evacuated their slots by ordinary moves.
 On 48 real nodes in cells of 4 and 12 per region, the moves ended in 22 s, and all 400 videos read back. It was not kept, for three reasons:
@@ -21,6 +21,4 @@ On 48 real nodes in cells of 4 and 12 per region, the moves ended in 22 s, and a
 **Tried in the planner: merging the cells.** With two cells of 16 nodes per region joined into one, the planner moved no slot, because every node already had its share of the slots.
 The imported groups stayed on 48 of the 96 nodes. Spreading them needs the size of each group, and moves the same data as above.
 
-Adding nodes to the full cell with `cluster add --cell` gives the import more space.
-
-**Tests.** `TestImportFromSmallerClusterUsesEveryCell`. `TestImportIntoGrownClusterUsesEveryCell` is the expected failure.
+**Tests.** `TestImportFromSmallerClusterUsesEveryCell`, and `TestImportIntoGrownClusterUsesEveryCell` with a rebalance.
