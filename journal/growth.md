@@ -1,11 +1,11 @@
 # Growth without a hot new cell
 
-A design is chosen and model-checked. **Moves between cells are not built**, and the last section is their plan. `cluster add --hold` and the days until full are built.
+`cluster rebalance` moves old groups into a new cell. This entry has that choice, the protocol and its checks. [The planner and the upload limit](cell-exchange-planner.md) have their own.
 
 ## Problem
 
 Uploads [follow free space](upload-weights.md), and new videos are the hottest. So a new cell among cells that are 80% full gets five times an old node's replicas and reads.
-The target is at most twice, with no old cell fuller than today, and with the existing IDs.
+The target is at most twice, with no old cell fuller than before, and with the existing IDs.
 
 ## A simulated year
 
@@ -19,44 +19,44 @@ Uploads follow the product's `computeUploadWeights`. The demand for a video halv
 
 | Policy | Meaning |
 | --- | --- |
-| Free space | Today's |
-| Limit | No cell gets more than twice the mean uploads of the others |
+| Free space | That of release 0.6.0 |
+| Fixed limit | No cell gets more than twice the mean uploads of the others |
 | Replica groups | The ID names two groups. Stripes follow free space, and replicas are spread evenly |
-| Moves from N | The limit, and the N fullest cells move groups into the new one until all of them have one fill |
+| Moves from N | The product's limit of 1.7, and the N fullest cells move groups into the new one until all of them have one fill |
 
-Each figure is the worst of the year. The ratios compare the busiest cell with the mean of the others. *Fuller by* is the largest excess of the fullest cell over today's at the same time, in percentage points.
+Each figure is the worst of the year. The ratios compare the busiest cell with the mean of the others. *Fuller by* is the largest excess of the fullest cell over that of *Free space* at the same time, in percentage points.
 
 | Fill | Policy | Replicas | Their reads | Reads of recent stripes | Fullest cell | Fuller by | Uploads without space | Bytes moved per byte stored |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 80% | Free space | 5.1 | 4.8 | 4.8 | 100% | | 0 | 0 |
-| | Limit | 3.8 | 3.5 | 3.5 | 100% | 6.2 | 8.4% | 0 |
+| | Fixed limit | 3.8 | 3.5 | 3.5 | 100% | 6.2 | 8.4% | 0 |
 | | Replica groups | 1.0 | 1.0 | 4.8 | 100% | 0 | 0 | 0 |
-| | Moves from 1 | 2.0 | 2.05 | 2.05 | 98.8% | 1.0 | 0 | 0.60 |
-| | Moves from 4 | 2.0 | 1.5 | 1.5 | 91.3% | 0.03 | 0 | 0.88 |
-| | Moves from 8 | 2.0 | 1.3 | 1.3 | 87.2% | 0.03 | 0 | 0.94 |
-| | **Moves from 16** | **2.0** | **1.2** | **1.2** | **84.3%** | **0.01** | **0** | **0.98** |
-| | Moves from 32 | 2.0 | 1.3 | 1.3 | 85.5% | 3.9 | 0 | 1.00 |
+| | Moves from 1 | 2.6 | 2.3 | 2.3 | 99.8% | 2.4 | 0 | 0.61 |
+| | Moves from 4 | 1.7 | 1.5 | 1.5 | 91.3% | 0.06 | 0 | 0.88 |
+| | Moves from 8 | 1.7 | 1.3 | 1.3 | 87.2% | 0.03 | 0 | 0.94 |
+| | **Moves from 16** | **1.7** | **1.2** | **1.2** | **84.4%** | **0.02** | **0** | **0.98** |
+| | Moves from 32 | 1.7 | 1.2 | 1.2 | 85.5% | 3.8 | 0 | 1.00 |
 | 90% | Free space | 10.5 | 9.1 | 9.1 | 100% | | 0 | 0 |
-| | Limit | 9.3 | 6.5 | 6.5 | 100% | 3.7 | 17.7% | 0 |
+| | Fixed limit | 9.3 | 6.5 | 6.5 | 100% | 3.7 | 17.7% | 0 |
 | | Replica groups | 1.0 | 1.0 | 9.1 | 100% | 0 | 0 | 0 |
-| | **Moves from 16** | **2.0** | **1.3** | **1.3** | **94.1%** | **0.07** | **0** | **0.98** |
+| | **Moves from 16** | **1.7** | **1.25** | **1.25** | **94.1%** | **0.08** | **0** | **0.98** |
 | 95% | Free space | 21.3 | 17.0 | 17.0 | 100% | | 0 | 0 |
-| | Limit | 17.7 | 10.1 | 10.1 | 100% | 2.0 | 21.8% | 0 |
+| | Fixed limit | 17.7 | 10.1 | 10.1 | 100% | 2.0 | 21.8% | 0 |
 | | Replica groups | 1.0 | 1.0 | 17.0 | 100% | 0 | 0 | 0 |
-| | Moves from 4 | 2.4 | 2.2 | 2.2 | 100% | 1.4 | 0 | 0.85 |
-| | **Moves from 16** | **2.0** | **1.4** | **1.4** | **98.3%** | **0.05** | **0** | **0.97** |
+| | Moves from 4 | 3.9 | 3.0 | 3.0 | 100% | 0.9 | 0 | 0.85 |
+| | **Moves from 16** | **1.7** | **1.4** | **1.4** | **98.3%** | **0.21** | **0** | **0.97** |
 
-The limit's ratios exceed 2 once the old cells are full, because those then lower the mean. With moves, a cell is fuller than today only while it waits for its turn.
+The fixed limit's ratios exceed 2 once the old cells are full, because those then lower the mean. With moves, a cell is fuller than without them only while it waits for its turn.
 
 ### Wrong guesses
 
-- **Today's old cells do not stay at the fleet's fill.** Each keeps a share of the uploads, so they reach 100% although the fleet is 80% full. They then have no space to repair a lost machine.
-- **Splitting a cell in two is not enough.** That is the row with one donor. Both halves are then emptier than the rest, and from 90% on uploads lack space.
+- **Without moves, old cells do not stay at the fleet's fill.** Each keeps a share of the uploads, so they reach 100% although the fleet is 80% full. They then have no space to repair a lost machine.
+- **Splitting a cell in two is not enough.** That is the row with one donor. Both halves are then emptier than the rest, and at 90% one gets five times the replicas.
 - **More donors are not always better.** With 32 of 50 cells, the next new cell often picks donors that an unfinished move will empty anyway, and other cells wait longer. That cause is inferred, not traced.
 
 ## Choice: moves
 
-Both designs meet the target, moves within a tenth of a point of fill.
+Both designs meet the target, moves within a tenth of a point of fill, or a fifth at 95%.
 
 | | Replica groups | Moves |
 | --- | --- | --- |
@@ -64,7 +64,7 @@ Both designs meet the target, moves within a tenth of a point of fill.
 | Old cells | Full | Within 5 points of the fleet |
 | Bytes moved | None | Each stored byte about once more, within its region: by calculation 6.8 GB/s in the fleet, or 2.8 MB/s for each of 2,400 machines |
 | Protocols | Every release, delete, lookup and listing spans two groups with two versions. The ID's group is read in 272 lines of 94 files, and the ID needs a new format | The planner and the leader |
-| An import into a grown cluster | [Still fills one cell](bugs/export/import-filled-one-cell.md) | The same command spreads it |
+| An import into a grown cluster | [Would still fill one cell](bugs/export/import-filled-one-cell.md) | The same command spreads it |
 
 ## Moving a group without a move between cells
 
@@ -77,18 +77,54 @@ A [merge](bugs/membership/cell-cannot-be-removed.md) avoids that, but was perman
 
 Every slot is in its group's cell in every map, so stop sets, removals and the data path are unchanged. The price is a cell of twice the size for about an hour per donor.
 
-`spec/cells` moves a group there and back, with any node on any older map. In none of its 297,692 states does a starting holder confirm a map that misses a write.
+The map has the whole queue of exchanges, and one pure function, `placement.AdvanceExchange`, derives the next step. The leader and the simulation both call it. Heartbeats add only the epoch of the map on the node's disks.
 
-| Guard | Without it |
+## The model, and what its review found
+
+`spec/cells` moves a group there and back, through three cells, and after a cancellation, with any node on any older map. In none of the 617,825 states does a starting holder serve under a map that misses a write.
+
+| Guard | Without it, in the model | And in the simulation of the product |
+| --- | --- | --- |
+| `MergeRaisesVersion`: the merge gives each departing group a new version | A holder asks nodes that have only the merged map, in which its group is unchanged. 13 steps | It serves a deleted video |
+| `MoveAwaitsMergedMap`: a durable set of the donor's nodes persists the merge before any slot moves | A holder with the map from before the merge asks only the donor, in which nobody knows of it. 5 steps | It serves a deleted video |
+| `SplitAwaitsMoves` | A holder on the donor's side gets the split map, and misses the later moves. 7 steps | The map is invalid |
+| `StartAsksWholeCell` | 6 steps | It had its guard already |
+
+**The first model was wrong about the product, and lacked the first guard.** It let any newer map stop a starting holder. The real one serves unless a peer has a later version of that group.
+So the persisted merge would have protected nothing. An independent review, by a model, found that by comparing the model with each use of a cell in the code:
+
+| Use of a cell | Across a merge or a split |
 | --- | --- |
-| `MoveAwaitsMergedMap`: a durable set of the donor's nodes persists the merge before any slot moves | A holder with the map from before the merge asks only the donor, in which nobody knows of it. 5 steps |
-| `SplitAwaitsMoves` | A holder on the donor's side gets the split map, and misses the later moves. 7 steps |
-| `StartAsksWholeCell`, which the product has | 6 steps |
+| The check of a starting holder | The first two guards. A node with the merged map asks both sides, so the split needs no wait |
+| The drain of a whole cell | It had neither guard, and has both at format version 4. Without either, the simulation serves a deleted video. That needs the whole cell to stop just after the command |
+| Stop sets | **A second finding.** A set could have a machine of each cell of a queued exchange, and still be stopped when they merge. They now count as one cell from the command on. With one receiver, that doubles the sets |
+| The log of deletions, its overlay and its cursors | They are per node. The cell only supplies substitutes |
+| Lookups, heat reports, summaries, resolvers and play URLs | They derive a route from each map, and the called node checks its own |
+| Records that a down node keeps | It hands them off after the split too, because it scans its stored groups. [The check of a removal](cell-exchange-planner.md#not-solved) no longer covers them |
+| `status` and `cluster show` | They show the sides. With the merged number, the manual's command for retiring a cell would have drained both |
 
-The model lets a move end without its previous holder, and assumes that a node keeps its map or counts as silent. Today's merge lacks the first guard.
-It requires the departing cell to run at that time, so only a cut in the following seconds leaves its nodes without the map. It should get the guard too.
+The model lets a move end without its previous holder, and assumes that a node keeps its map or counts as silent. The [limit for old maps](bugs/deletion/old-map-served-deleted.md) is the same as within a cell.
 
-## What is built
+In the simulation a holder returns with the map of each step, a region is lost and rebuilt in the middle, and an exchange is canceled.
+100 random schedules of faults ended 126 exchanges without a violation, and CI runs 8 of them. A test with real controllers stops the leader during the moves.
+
+## On processes
+
+One run, on 48 nodes of one busy 8-core machine: three cells of 4 nodes per region at width 3, filled to 78% to 82% with 1,752 cold videos of 1 MiB, and a fourth, empty cell.
+Each measurement is about 2,000 uploads of 20 kB at random nodes, and three reads of each. The ratios compare a new node with an old one.
+
+| | Fill of the old cells | Of the new one | Its upload weight | Replicas | Bytes read from them |
+| --- | --- | --- | --- | --- | --- |
+| 15 s after the cell has formed, with the upload limit | 78% to 82% | 6%, its reserve | 36% | **2.13** | **2.11** |
+| After the rebalance | 53% to 56% | 57% | 24% | 0.99 | 1.00 |
+
+The first row misses the target, although its weight gives 1.7. The gateway weights changed during it. They had probably counted no uploads at the new cell, whose gateways then keep all of theirs. That is inferred from the log.
+
+The plan was 1.4 GB in three exchanges, and took 83 s, in which a merge waited 2 s for its persistence. The rest went to the slot moves, over about 110 maps. So the plan's duration, from the bytes alone, is only a lower bound: it said 1 s.
+Meanwhile all 2,748 reads had the right bytes, all 193 deletes succeeded, and all 2,545 reads of videos that were deleted 5 s before got `410`. Afterwards the 1,559 other videos read back.
+`status` said `DEGRADED` for most of that time, as in a drain, with no video at risk. No rebalance has run on separate machines, on hard disks, or with a failure of a real process.
+
+## Related changes
 
 **`cluster add --hold`** puts the nodes into a cell without groups, which the planner already had for additions beyond 100 nodes per cell. Small additions so move nothing, and the plan names what they would move otherwise.
 
@@ -99,23 +135,3 @@ It requires the departing cell to run at that time, so only a cut in the followi
 | `predict_linear` in Prometheus | `status` would lack it, and the refill of one machine would look like growth |
 | Uploaded bytes | Ignores deletes, so a library of constant size would always alert |
 | **Each node's fragment bytes, in intervals of ten minutes without repairs and moves** | Chosen. It is kept in memory, so a restart needs 70 minutes for a new figure |
-
-**The limit is not built.** Alone it would meet the target in a short test, and it leaves 8% of the simulated year's uploads without space.
-
-## Plan
-
-Two engineers, for an hour. Paths are under `internal/`, and everything needs format version 4.
-
-| Part | File | Work |
-| --- | --- | --- |
-| A | `core/clustermap/{encode,decode,validate}.go` | `Map.Exchange`: the merged cell, the index that the split restores, the receiver's nodes, the groups to move, the epoch of the merge, and the remaining donors |
-| A | `core/placement/exchange.go` | `StartExchange` reuses `mergeCell` and `checkMergedCellsRun`. It picks whole groups by their stored bytes, up to the common fill, and checks the space as `CheckMergeSpace` does. `EndExchange` splits once no slot has a holder or a previous holder on the wrong side |
-| A | `core/placement/{pool,evacuate,rebalance}.go` | Build one pool per side. A slot on the wrong side leaves like that of a draining node. **Balance old and new groups apart**, because the planner counts slots, and a moved group is far larger than a new one. Refuse merges, removals of cells and `rebuild-region` during an exchange |
-| A | `core/placement/weights.go` | Limit a cell to twice the mean of the others, per node, only while an exchange fills it. Without one, the weights stay as today |
-| B | `control/controller` | The leader starts the moves once the heartbeats of a durable set of the donor report the merge as persisted. It then splits, and starts the next donor. All state is in the map, so another leader continues |
-| B | `cmd/coralreel`, `control/membership/protocol` | `cluster rebalance [--donors 16] [--cancel]`, with a plan of the bytes and the hours. A cancellation turns the unfinished groups around. `status` shows the progress |
-| B | `datapath/simulation` | `TestDrainedCellKeepsItsVideosAndDeletions` for an exchange, with a holder that returns with the map of each step. One mutation guard for each of the first two guards |
-| B | `core/placement/growth_test.go` | `TestImportIntoGrownClusterUsesEveryCell` loses its expected failure, and the year runs on real maps of a few cells |
-
-Heartbeats report stored bytes by node, not by group. Until they do, a group counts as the mean of its cell.
-That estimate is the plan's main risk: an error shows only as an uneven fill, which the weights then correct slowly.

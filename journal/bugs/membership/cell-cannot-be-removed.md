@@ -23,4 +23,6 @@ The merge did not check space either, so a drain could stop for good with the re
 unless each region has 1.1 times the departing bytes free. A sum of free space would overstate that, because a machine holds at most one slot of a group: each counts
 with at most 1/width of the need. Undoing a merge would need the moves between cells of the first option, so it stays irreversible.
 
+Groups [now move between cells](../../growth.md) by a merge that a split undoes, and the merge of a drained cell has the same guards.
+
 **Tests.** `TestAddedCellCanBeRemoved`, `TestCellMergeNeedsSpace`, `TestCellsMergeOnlyIfBothRun`, `TestOnlyAWholeSilentCellCanBeAbandoned`, and in the simulation `TestDrainedCellKeepsItsVideosAndDeletions`.
