@@ -62,3 +62,15 @@ The model has no liveness property that would show this. A later block always ha
 - A gateway that knows a hidden record and reaches no read quorum answers `503`, unless it is isolated or the loss exceeds the fault budget.
 - The S3 gateway serves a cached chunk for 4 s after it asked a node, so a block takes up to 9 s there.
 - Hidden records share the log's 65,536 entries with deletions, and a node that misses more than half of them has a gap.
+
+## Cost of a read
+
+`bench/mix.sh bin/coralreel small 132000` ran on one machine of 32 cores, on tmpfs, for 30 s after 30 s of warm-up. The two commits alternated, and no video was hidden.
+
+| Commit | CPU µs per read | Cold p50, ms | Requests with `503` |
+| --- | --- | --- | --- |
+| e5dbb071, before | 56.6, 56.8, 55.3 | 128, 130, 125 | 7,137, 12,155, 5,452 |
+| 2ad2720e, with blocks | 55.6, 52.4, 53.0 | 124, 119, 120 | None |
+
+**The second commit also has fewer pings and other batches of shard reads**, so the runs show only that the sum costs no more, and not what these checks cost by themselves.
+No run was long enough for a steady state. `TestCachedReadAllocatesNothing` still passes, and the code of a hit is unchanged.
