@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -72,12 +73,13 @@ func parseDeletePreconditions(request *http.Request, id videoid.ID) (visibility.
 
 // parsePurgeParameter refuses a value that is no boolean, because a guess would either erase a video or keep it.
 func parsePurgeParameter(request *http.Request) (isPurge bool, err error) {
-	query := request.URL.Query()
-	if !query.Has(purgeParameter) {
+	// URL.Query would drop a malformed pair.
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if !query.Has(purgeParameter) && (err == nil || !strings.Contains(request.URL.RawQuery, purgeParameter)) {
 		return false, nil
 	}
-	if isPurge, err = strconv.ParseBool(query.Get(purgeParameter)); err != nil {
-		return false, newRequestError(http.StatusBadRequest, "%s must be true or false", purgeParameter)
+	if isPurge, err = strconv.ParseBool(strings.Join(query[purgeParameter], ",")); err != nil {
+		return false, newRequestError(http.StatusBadRequest, "%s must occur once, with the value true or false", purgeParameter)
 	}
 	return isPurge, nil
 }

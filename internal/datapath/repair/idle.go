@@ -51,7 +51,7 @@ func (repairer *Repairer) recordRound(state *idleState, round *summaryRound) {
 // skipRound reports whether a periodic round is unnecessary, and counts it if so.
 func (repairer *Repairer) skipRound(state *idleState) bool {
 	state.skippedCount++
-	return state.isSettled && state.skippedCount <= maxSkippedRoundCount && repairer.countUnreadyGroups() == 0 &&
+	return state.isSettled && state.skippedCount <= maxSkippedRoundCount && repairer.countUnreadyGroups() == 0 && !repairer.Visibility.AwaitsRound() &&
 		slices.Equal(state.own, repairer.summarizeOwnGroups(repairer.listGroups(repairer.Network.GetView()), time.Now()))
 }
 

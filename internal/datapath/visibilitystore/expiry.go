@@ -117,7 +117,7 @@ func (store *Store) removeGroupIfFormer(group uint32) {
 		for record := range store.table.iterateRecords(group) {
 			store.table.removeRecord(record.ID)
 		}
-		clear(store.pulledDigests)
+		store.pulledDigests = map[pullSource]wire.Digest{}
 	}
 }
 

@@ -13,8 +13,9 @@ const lostVoteDelay = requestTimeout + time.Second
 type voteGate struct {
 	mutex sync.Mutex
 	// opensAt is the earliest start of a round that opens a group. It is zero if no vote can be lost.
-	opensAt    time.Time
-	openGroups map[uint32]bool
+	opensAt     time.Time
+	openGroups  map[uint32]bool
+	awaitsRound bool
 }
 
 // HandleLostVotes must be called when this node learns that votes in its name may be missing from its records.
@@ -22,7 +23,7 @@ func (store *Store) HandleLostVotes() {
 	gate := &store.gate
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	gate.opensAt, gate.openGroups = time.Now().Add(lostVoteDelay), map[uint32]bool{}
+	gate.opensAt, gate.openGroups, gate.awaitsRound = time.Now().Add(lostVoteDelay), map[uint32]bool{}, true
 }
 
 // RecordRound takes the groups whose records a round that began at startedAt has pulled from a read quorum of other nodes.
@@ -33,9 +34,17 @@ func (store *Store) RecordRound(startedAt time.Time, groups []uint32) {
 	if gate.opensAt.IsZero() || startedAt.Before(gate.opensAt) { // Guard: PullAfterLossAwaitsTimeout.
 		return
 	}
+	gate.awaitsRound = false
 	for _, group := range groups {
 		gate.openGroups[group] = true
 	}
+}
+
+// AwaitsRound reports whether no round has ended that could let this node vote again.
+func (store *Store) AwaitsRound() bool {
+	store.gate.mutex.Lock()
+	defer store.gate.mutex.Unlock()
+	return store.gate.awaitsRound
 }
 
 // isGateOpen reports whether no lost vote keeps this node from voting in group. It requests the round that would open the group.

@@ -43,7 +43,8 @@ func (store *Store) PullRecords(ctx context.Context, view peer.View, group uint3
 		return nil
 	}
 	store.mutex.RLock()
-	ownDigests, pulledDigest := store.table.getDigests(group), store.pulledDigests[source]
+	ownDigests, pulledDigests := store.table.getDigests(group), store.pulledDigests
+	pulledDigest := pulledDigests[source]
 	store.mutex.RUnlock()
 	if digest == pulledDigest || digest == wire.SumDigests(ownDigests[:]) {
 		return nil
@@ -70,7 +71,7 @@ func (store *Store) PullRecords(ctx context.Context, view peer.View, group uint3
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.pulledDigests[source] = digest
+	pulledDigests[source] = digest // It has no effect if records were removed during the pull.
 	return nil
 }
 

@@ -56,7 +56,7 @@ type Store struct {
 	mutex sync.RWMutex
 	table table
 	// pulledDigests holds each peer's digest at the last pull. The table has merged all records of that digest.
-	pulledDigests map[pullSource]wire.Digest
+	pulledDigests map[pullSource]wire.Digest // It is replaced when a group is removed.
 }
 
 // Open loads the records, and registers the store's handlers. It must precede the node's first answer to a peer.

@@ -1,0 +1,3 @@
+package visibility
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"
