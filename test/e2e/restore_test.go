@@ -6,12 +6,26 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 func TestTenThousandDeletesAreUndoneAfterLossOfRegionAndTwoMachines(t *testing.T) {
 	c := startExclusiveCluster(t, 4, 3, "delete.retention=1h", "repair.delay=5s")
-	videos, blocked := c.uploadVideos(10_000, 100), c.uploadVideos(1, 100)
-	c.deleteVideos(slices.Concat(videos, blocked), "west")
+	startedAt := time.Now()
+	videos, blocked := make([]video, 10_000), c.uploadVideos(1, 100)
+	c.spreadRequests(len(videos), c.getNodes(), func(index int, node devcluster.NodeState) (err error) {
+		videos[index], err = c.tryUpload(node, generateContent(100))
+		return err
+	})
+	c.spreadRequests(len(videos), c.getNodes(), func(index int, node devcluster.NodeState) error {
+		_, err := c.tryRequest(http.StatusNoContent, http.MethodDelete, videos[index].getURL(node), nil)
+		return err
+	})
+	c.deleteVideos(blocked, "west")
+	t.Logf("the deletes ended after %v", time.Since(startedAt).Round(time.Second))
 	c.requireSuccess(retryUnavailable(func() error {
 		_, err := c.tryRequest(http.StatusNoContent, http.MethodPut, blocked[0].getURL(c.getNode("west-0"))+"/block", nil)
 		return err
@@ -25,15 +39,22 @@ func TestTenThousandDeletesAreUndoneAfterLossOfRegionAndTwoMachines(t *testing.T
 	t.Logf("the restores ended %v after the loss", time.Since(lostAt).Round(time.Millisecond))
 	time.Sleep(deleteTimeout)
 	nodes := c.getNodes("east", "central")
-	c.forEach(len(videos), func(index int) error {
-		return retryUnavailable(func() error { return readVideo(nodes[index%len(nodes)], videos[index]) })
+	c.spreadRequests(len(videos), nodes, func(index int, node devcluster.NodeState) error { return readVideo(node, videos[index]) })
+	c.spreadRequests(len(nodes), nodes, func(_ int, node devcluster.NodeState) error {
+		_, err := c.tryRequest(http.StatusUnavailableForLegalReasons, http.MethodGet, blocked[0].getURL(node), nil)
+		return err
 	})
-	c.forEach(len(nodes), func(index int) error {
-		return retryUnavailable(func() error {
-			_, err := c.tryRequest(http.StatusUnavailableForLegalReasons, http.MethodGet, blocked[0].getURL(nodes[index]), nil)
-			return err
-		})
-	})
+}
+
+// spreadRequests is forEach with its concurrency for each of nodes. It repeats a request that gets 503.
+func (c cluster) spreadRequests(count int, nodes []devcluster.NodeState, send func(index int, node devcluster.NodeState) error) {
+	c.Helper()
+	var requests errgroup.Group
+	requests.SetLimit(concurrency * len(nodes))
+	for index := range count {
+		requests.Go(func() error { return retryUnavailable(func() error { return send(index, nodes[index%len(nodes)]) }) })
+	}
+	c.requireSuccess(requests.Wait())
 }
 
 // tryRestoreVideos fails the test for any status of a video other than 204 and 503.

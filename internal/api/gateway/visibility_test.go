@@ -89,7 +89,7 @@ func TestDeleteIsRestorableOnlyWithRetention(t *testing.T) {
 		t.Errorf("state=%s, expected %s", actual, expectedState)
 	}
 	expectStatus(t, send(http.MethodPost, restoreSuffix), http.StatusNoContent)
-	expectProblem(t, send(http.MethodDelete, "", `If-Match: "state-0"`), http.StatusPreconditionFailed, "later request", `ETag: "state-3"`)
+	expectStatus(t, send(http.MethodDelete, "", `If-Match: "state-0"`), http.StatusPreconditionFailed, "Cache-Control: no-store", `ETag: "state-3"`)
 	expectProblem(t, send(http.MethodDelete, "", `If-Match: "other"`), http.StatusPreconditionFailed, "If-Match")
 	expectProblem(t, send(http.MethodDelete, "", `If-Match: "state-3"`, "If-None-Match: *"), http.StatusPreconditionFailed, "If-None-Match")
 	for _, query := range []string{"?purge", "?purge=yes", "?purge=true&purge=false", "?purge=true;a"} {

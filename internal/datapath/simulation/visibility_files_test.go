@@ -43,6 +43,12 @@ func (cluster *cluster) failVisibilityPulls() {
 	cluster.failSteps(func(current step) bool { return isRequest(current, wire.PullVisibility) })
 }
 
+func (cluster *cluster) requireSyncedSoon(slot int) {
+	if time.Sleep(20 * time.Second); !cluster.getLocalStore(slot).Groups.IsSynced(0) {
+		cluster.fail(nil, "slot=%d is not synced after its fault has ended", slot)
+	}
+}
+
 // The counts make the saves write each level, also after a higher one.
 func TestEveryLevelOfVisibilityRecordsSurvivesCrash(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
@@ -81,7 +87,7 @@ func TestCandidateWithOutdatedVisibilityFileCatchesUpBeforeItCounts(t *testing.T
 					}
 				}
 				cluster.setInterceptor(nil)
-				cluster.waitUntilReady()
+				cluster.requireSyncedSoon(0)
 				if actual := cluster.getVisibilityStore(0).GetDigest(0); actual != expected {
 					cluster.fail(nil, "digest=%v after the catch-up, expected %v", actual, expected)
 				}
@@ -105,7 +111,7 @@ func TestCandidateIsSyncedOnlyOnceItHasSavedItsVisibilityRecords(t *testing.T) {
 			cluster.fail(nil, "recordCount=%d, expected 1 on a node that is not synced", recordCount)
 		}
 		cluster.getProcess(replaced).refusesValues.Store(false)
-		cluster.waitUntilReady()
+		cluster.requireSyncedSoon(0)
 	})
 }
 
