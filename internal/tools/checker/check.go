@@ -8,10 +8,16 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/tools/checker/visibilityhistory"
 )
 
-// deleteTimeout is how long a connected node may serve a video after its delete was acknowledged.
-const deleteTimeout = 5 * time.Second
+const (
+	// deleteTimeout is how long a connected node may ignore an acknowledged delete, or any other change of visibility.
+	deleteTimeout = 5 * time.Second
+	// clockTolerance covers the rounding of a deletion's time, and adjustments of the wall clock during a retention.
+	clockTolerance = time.Second
+)
 
 // Rule names what a violation breaks.
 type Rule string
@@ -20,11 +26,12 @@ type Rule string
 const (
 	RuleWrongBytes     Rule = "wrong_bytes"     // A body or its length, range or ETag differs from the upload.
 	RuleLost           Rule = "lost"            // An audit could not read an acknowledged video, or none tried after the last fault.
-	RuleNotFound       Rule = "not_found"       // An acknowledged video got 404, or 410 without a delete.
+	RuleNotFound       Rule = "not_found"       // An acknowledged video got 404, or 410 or 451 while it was neither deleted nor blocked.
 	RuleUnreadable     Rule = "unreadable"      // A read failed on a fully repaired cluster, as in a faulty tier move.
-	RuleResurrected    Rule = "resurrected"     // A deleted video was served or listed after its deadline.
+	RuleResurrected    Rule = "resurrected"     // A deleted or blocked video was served, or a deleted one listed, after its deadline.
+	RuleTwoWinners     Rule = "two_winners"     // A restore and the end of the retention that it has undone both succeeded.
 	RuleUnlisted       Rule = "unlisted"        // A complete listing lacks an acknowledged video.
-	RuleIsolatedWrite  Rule = "isolated_write"  // An isolated region acknowledged an upload or a delete.
+	RuleIsolatedWrite  Rule = "isolated_write"  // An isolated region acknowledged an upload, a delete or a change of visibility.
 	RuleNotRepaired    Rule = "not_repaired"    // degraded_videos did not return to 0.
 	RuleFalseVerdict   Rule = "false_verdict"   // The status was safer than the placement of a video.
 	RuleRemovedHealthy Rule = "removed_healthy" // A removed node passed its health check.
@@ -61,6 +68,7 @@ type videoHistory struct {
 	deleteStartedAt time.Duration // Of the first delete, whatever its outcome; else never.
 	deletedAt       time.Duration // Of the first acknowledgement of a delete; else never.
 	requests        []Event
+	changes         visibilityhistory.History
 }
 
 type checker struct {
@@ -74,7 +82,7 @@ type checker struct {
 func Check(record Record) Report {
 	c := &checker{
 		Report: Report{Outcomes: map[Operation]map[int]int{}, Faults: map[string]int{}},
-		record: record, timeline: buildTimeline(record), videos: groupByVideo(record.Events),
+		record: record, timeline: buildTimeline(record), videos: groupByVideo(record),
 	}
 	for _, event := range record.Events {
 		c.checkEvent(event)
@@ -86,19 +94,22 @@ func Check(record Record) Report {
 	return c.Report
 }
 
-func groupByVideo(events []Event) map[int]*videoHistory {
+func groupByVideo(record Record) map[int]*videoHistory {
 	videos := map[int]*videoHistory{}
-	for _, event := range events {
+	for _, event := range record.Events {
 		if event.Operation == OperationUpload && event.ID != "" {
 			videos[event.Video] = &videoHistory{upload: event, deleteStartedAt: never, deletedAt: never}
 		}
 	}
-	for _, event := range events {
+	for _, event := range record.Events {
 		video := videos[event.Video]
 		if video == nil || event.Operation == OperationUpload {
 			continue
 		}
 		video.requests = append(video.requests, event)
+		if event.Operation.getChange() != "" {
+			video.changes = append(video.changes, record.describeChange(event))
+		}
 		if event.Operation == OperationDelete {
 			video.deleteStartedAt = min(video.deleteStartedAt, event.Start)
 			if event.Status == http.StatusNoContent {
@@ -123,7 +134,7 @@ func (c *checker) checkEvent(event Event) {
 	if name := getFaultName(event, c.timeline.regions); name != "" {
 		c.Faults[name]++
 	}
-	isOfVideo := c.videos[event.Video] != nil && (event.Status == http.StatusNotFound || event.Status == http.StatusGone)
+	isOfVideo := c.videos[event.Video] != nil && (event.isRefused() || event.Status == http.StatusNotFound || event.Status == http.StatusPreconditionFailed)
 	isUnavailable := event.Status == http.StatusServiceUnavailable && event.HasRetryAfter
 	hasUnknownOutcome := event.Operation == OperationUpload && event.Status == http.StatusGatewayTimeout
 	if event.Status >= http.StatusMultipleChoices && !isOfVideo && !isUnavailable && !hasUnknownOutcome {
@@ -142,13 +153,29 @@ func (c *checker) checkEvent(event Event) {
 		}
 	case OperationList:
 		c.checkList(event)
-	case OperationUpload, OperationDelete:
-		// A repeated delete may be answered from the tombstone of the first.
-		video := c.videos[event.Video]
-		isFirstWrite := video != nil && (event.ID != "" || event.Status == http.StatusNoContent && video.deleteStartedAt == event.Start)
-		if region := c.timeline.regions[event.Node]; isFirstWrite && c.timeline.isIsolatedThroughout(region, event) {
+	default:
+		if region := c.timeline.regions[event.Node]; c.isAcknowledgedWrite(event) && c.timeline.isIsolatedThroughout(region, event) {
 			c.addViolation(RuleIsolatedWrite, event, "region=%s could reach no second region", region)
 		}
+	}
+}
+
+// isAcknowledgedWrite leaves out the deletes that a node may have answered from an existing tombstone.
+func (c *checker) isAcknowledgedWrite(event Event) bool {
+	video := c.videos[event.Video]
+	switch {
+	case video == nil:
+		return false
+	case event.Operation == OperationUpload:
+		return event.ID != ""
+	case event.Status != http.StatusNoContent:
+		return false
+	case event.Operation == OperationDelete:
+		return video.deleteStartedAt == event.Start && !video.changes.HasStarted(visibilityhistory.Delete, event.End)
+	case event.Operation == OperationRetain:
+		return !video.changes.MayBeErased(event.End)
+	default:
+		return event.Operation.getChange() != ""
 	}
 }
 
@@ -166,7 +193,7 @@ func (c *checker) checkList(event Event) {
 	for _, index := range slices.Sorted(maps.Keys(c.videos)) {
 		video := c.videos[index]
 		event.Video = index
-		if !isListed[index] && video.upload.End < event.Start && event.End < video.deleteStartedAt {
+		if !isListed[index] && video.upload.End < event.Start && !c.mayBeGone(video, event) {
 			c.addViolation(RuleUnlisted, event, "acknowledged at %v", video.upload.End)
 		}
 		if isListed[index] && c.isAfterDeleteDeadline(video, event) {
@@ -187,10 +214,11 @@ func (c *checker) checkVideo(video *videoHistory) {
 	}
 	expectedETag, hasFinalAudit := "", false
 	for _, event := range video.requests {
-		isRead, isGone := event.Operation == OperationGet || event.Operation == OperationHead, event.Status == http.StatusGone
+		isRead := event.Operation == OperationGet || event.Operation == OperationHead
 		isServed := event.Status == http.StatusOK || event.Status == http.StatusPartialContent
-		if event.Status == http.StatusNotFound || isGone && event.End < video.deleteStartedAt {
-			c.addViolation(RuleNotFound, event, "acknowledged at %v", video.upload.End)
+		c.checkRefusal(video, event)
+		if slices.Contains([]Operation{OperationBlock, OperationUnblock, OperationRestore}, event.Operation) && event.Status == http.StatusNoContent {
+			c.checkErasureIsFinal(video, event)
 		}
 		if !isRead {
 			continue
@@ -200,10 +228,12 @@ func (c *checker) checkVideo(video *videoHistory) {
 			expectedETag = cmp.Or(expectedETag, event.ETag)
 			c.checkResponse(event, content, expectedETag)
 		}
-		switch hasFailed := !isGone && (!isServed || event.Error != ""); {
+		switch hasFailed := !event.isRefused() && (!isServed || event.Error != ""); {
 		case isServed && c.isAfterDeleteDeadline(video, event):
 			c.addViolation(RuleResurrected, event, "deleted at %v", video.deletedAt)
-		case isServed && video.deleteStartedAt < event.End: // A delete may abort a read.
+		case isServed && !video.changes.MayBeVisible(c.getWindow(event)):
+			c.addViolation(RuleResurrected, event, "blocked, or deleted with a retention, over %v before", deleteTimeout)
+		case isServed && (c.mayBeGone(video, event) || c.mayBeBlocked(video, event)): // Either may abort a read.
 		case hasFailed && event.IsAudit:
 			c.addViolation(RuleLost, event, "acknowledged at %v", video.upload.End)
 		case hasFailed && !c.timeline.isImpairedDuring(event) && !c.timeline.isAtRemovedNode(event):

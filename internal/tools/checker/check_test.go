@@ -200,7 +200,7 @@ func TestReadRecord(t *testing.T) {
 	if record, err := ReadRecord(bytes.NewReader(encoded)); err != nil || !reflect.DeepEqual(record, newCleanRecord()) {
 		t.Errorf("record=%+v err=%v, expected the encoded record", record, err)
 	}
-	for text, expectedError := range map[string]string{"": "header", `{"version":4}`: "version=4", string(encoded[:len(encoded)-5]): "line=10"} {
+	for text, expectedError := range map[string]string{"": "header", `{"version":5}`: "version=5", string(encoded[:len(encoded)-5]): "line=10"} {
 		if _, err := ReadRecord(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("err=%v, expected it to contain %q", err, expectedError)
 		}

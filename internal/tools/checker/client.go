@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -52,6 +53,9 @@ func (c *client) sendRequest(ctx context.Context, event *Event, method, url stri
 	if event.RangeBytes > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", event.RangeOffset, event.RangeOffset+event.RangeBytes-1))
 	}
+	if event.HasPrecondition {
+		request.Header.Set("If-Match", event.ETag)
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		event.Status, event.Error = 0, err.Error()
@@ -67,8 +71,9 @@ func (c *client) sendRequest(ctx context.Context, event *Event, method, url stri
 	if err != nil {
 		event.Error = err.Error()
 	}
+	event.ETag = cmp.Or(event.ETag, response.Header.Get("ETag"))
 	if event.Operation == OperationGet || event.Operation == OperationHead {
-		event.ETag, event.ContentRange = response.Header.Get("ETag"), response.Header.Get("Content-Range")
+		event.ContentRange = response.Header.Get("Content-Range")
 		event.ContentLength, event.ReceivedBytes, event.Digest = int(response.ContentLength), len(data), computeDigest(data)
 	}
 	return data
@@ -107,7 +112,7 @@ func (c *client) requestVideo(ctx context.Context, event Event, id string) Event
 	case OperationHead:
 		method = http.MethodHead
 	case OperationDelete:
-		method = http.MethodDelete
+		method, url = http.MethodDelete, url+"?purge=true"
 	case OperationDemote:
 		method, url = http.MethodPost, c.nodes.getNode(event.Node).AdminURL+"/v1/videos/"+id+"/demote"
 	}

@@ -16,18 +16,21 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"time"
 )
 
 // formatVersion identifies the record format: one line of JSON for the Header, and one per Event.
 // Each version added operations, so a record of an earlier one is also valid.
-const formatVersion = 3
+const formatVersion = 4
 
 // Header describes a run.
 type Header struct {
 	Version int               `json:"version"`
 	Seed    uint64            `json:"seed"`
 	Regions map[string]string `json:"regions"` // By node name. OperationAdd names further nodes.
+	// Retention is the cluster's delete.retention.
+	Retention time.Duration `json:"retention_ns,omitempty"`
 }
 
 // Operation is what a client or the schedule did.
@@ -35,12 +38,16 @@ type Operation string
 
 // The operations of clients.
 const (
-	OperationUpload Operation = "upload"
-	OperationGet    Operation = "get"
-	OperationHead   Operation = "head"
-	OperationDelete Operation = "delete"
-	OperationDemote Operation = "demote"
-	OperationList   Operation = "list" // All pages.
+	OperationUpload  Operation = "upload"
+	OperationGet     Operation = "get"
+	OperationHead    Operation = "head"
+	OperationDelete  Operation = "delete" // A purge.
+	OperationRetain  Operation = "retain" // A delete with the cluster's retention.
+	OperationRestore Operation = "restore"
+	OperationBlock   Operation = "block"
+	OperationUnblock Operation = "unblock"
+	OperationDemote  Operation = "demote"
+	OperationList    Operation = "list" // All pages.
 	// OperationHealth asks for /healthz of a node that was removed at least deleteTimeout before.
 	OperationHealth Operation = "health"
 )
@@ -83,6 +90,8 @@ type Event struct {
 	RangeBytes  int `json:"range_bytes,omitempty"`
 	// IsAudit marks the last attempt of a request that was retried at connected nodes, and must succeed.
 	IsAudit bool `json:"audit,omitempty"`
+	// HasPrecondition marks a change of visibility that is conditional on ETag, which its client has read.
+	HasPrecondition bool `json:"precondition,omitempty"`
 
 	Status        int    `json:"status,omitempty"` // 0: no response.
 	Error         string `json:"error,omitempty"`  // A transport error, or the body of an error response.
@@ -96,6 +105,11 @@ type Event struct {
 	ReceivedBytes int    `json:"received_bytes,omitempty"`
 	Digest        string `json:"digest,omitempty"`
 	Listed        []int  `json:"listed,omitempty"` // The listed videos that this run uploaded.
+}
+
+// isRefused reports whether the response says that the video is deleted or blocked.
+func (event Event) isRefused() bool {
+	return event.Status == http.StatusGone || event.Status == http.StatusUnavailableForLegalReasons
 }
 
 // Record is the history of a run.

@@ -28,6 +28,7 @@ type clusterStatus struct {
 		IsSafeToStop  bool `json:"safe_to_stop"`
 		FailedVolumes int  `json:"failed_volumes"`
 		Disks         []struct{ Class string }
+		Settings      struct{ Shared map[string]string }
 	}
 	ControlPlane struct {
 		Controllers []struct{ Name, Problem string }

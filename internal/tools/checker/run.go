@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -58,10 +57,11 @@ func (r *recorder) add(line any) {
 
 type runner struct {
 	Options
-	client   *client
-	recorder *recorder
-	library  *library
-	regions  map[string]string // Of the members, by node name. Only the schedule uses it.
+	client    *client
+	recorder  *recorder
+	library   *library
+	retention time.Duration
+	regions   map[string]string // Of the members, by node name. Only the schedule uses it.
 	// lastingFaults are the disk faults that are in place at present. Only the schedule uses it.
 	lastingFaults []step
 	// healthChecks ask the removed nodes for /healthz.
@@ -92,16 +92,21 @@ func Run(ctx context.Context, options Options) error {
 		}
 		r.regions[node.Name] = node.Region
 	}
-	r.recorder.add(Header{Version: formatVersion, Seed: options.Seed, Regions: r.regions})
+	if r.retention, err = r.client.getRetention(ctx, r.listMembers()[0]); err != nil {
+		return err
+	}
+	r.recorder.add(Header{Version: formatVersion, Seed: options.Seed, Regions: r.regions, Retention: r.retention})
 
 	stop := make(chan struct{})
 	var load sync.WaitGroup
-	load.Go(func() { (&workload{runner: r, random: rand.New(rand.NewPCG(options.Seed, 1))}).run(ctx, stop) })
+	clients := &workload{runner: r, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	load.Go(func() { clients.run(ctx, stop) })
 	err = r.runSchedule(ctx)
 	r.healthChecks.Wait()
 	close(stop)
 	load.Wait()
 	if err == nil {
+		r.revealVideos(ctx, clients.changed)
 		wait.Sleep(ctx, deleteTimeout)
 		videos, _ := r.library.getVideos()
 		fmt.Fprintf(r.Progress, "%8v read back %d videos\n", r.client.getTime().Round(time.Second), len(videos))
@@ -138,23 +143,31 @@ func sampleVideos(videos []video) []video {
 
 // auditVideos lists the library and reads each of videos, through random ones of nodes.
 func (r *runner) auditVideos(ctx context.Context, videos []video, nodes []string) {
+	requests := []auditRequest{func(node string) Event { return r.listVideos(ctx, node) }}
+	for _, target := range videos {
+		requests = append(requests, func(node string) Event {
+			return r.client.requestVideo(ctx, Event{Operation: OperationGet, Node: node, Video: target.index}, target.id)
+		})
+	}
+	r.runAudits(ctx, requests, nodes)
+}
+
+// auditRequest performs one attempt of a request at node.
+type auditRequest func(node string) Event
+
+// runAudits repeats each of requests through random ones of nodes, until it succeeds or auditTimeout has passed.
+func (r *runner) runAudits(ctx context.Context, requests []auditRequest, nodes []string) {
 	var audits errgroup.Group
 	audits.SetLimit(auditConcurrency)
-	audit := func(perform func(node string) Event) {
+	for _, perform := range requests {
 		audits.Go(func() error {
 			for deadline := time.Now().Add(auditTimeout); ; {
 				event := perform(nodes[rand.IntN(len(nodes))])
-				event.IsAudit = event.Error == "" || event.Status == http.StatusGone || time.Now().After(deadline)
+				event.IsAudit = event.Error == "" || event.isRefused() || time.Now().After(deadline)
 				if r.recorder.add(event); event.IsAudit || !wait.Sleep(ctx, retryInterval) {
 					return nil
 				}
 			}
-		})
-	}
-	audit(func(node string) Event { return r.listVideos(ctx, node) })
-	for _, target := range videos {
-		audit(func(node string) Event {
-			return r.client.requestVideo(ctx, Event{Operation: OperationGet, Node: node, Video: target.index}, target.id)
 		})
 	}
 	_ = audits.Wait() // The audits return no errors.

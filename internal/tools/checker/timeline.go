@@ -2,12 +2,13 @@ package checker
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/tools/checker/visibilityhistory"
 )
 
-const never = time.Duration(math.MaxInt64)
+const never = visibilityhistory.Never
 
 type interval struct{ start, end time.Duration }
 

@@ -72,6 +72,7 @@ type workload struct {
 	*runner
 	random              *rand.Rand
 	hotSet              []video
+	changed             []video // The videos that were drawn for a change of visibility.
 	uploadCount         int
 	driftedAt, listedAt time.Time
 }
@@ -98,7 +99,8 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) {
 	}
 }
 
-// drawOperation returns 6% uploads, 1% deletes, 1% demotions, 7% HEADs, 20% range reads and 65% whole reads.
+// drawOperation returns 6% uploads, 1% deletes, 1% demotions, 7% HEADs, 20% range reads, 4% changes of visibility
+// and 61% whole reads.
 func (w *workload) drawOperation() func(context.Context) Event {
 	node, percentile := drawElement(w.random, w.client.nodes.listNames()), w.random.IntN(100)
 	videos, deleted := w.library.getVideos()
@@ -125,6 +127,8 @@ func (w *workload) drawOperation() func(context.Context) Event {
 	case percentile < 35:
 		event.RangeOffset = w.random.IntN(target.sizeBytes)
 		event.RangeBytes = 1 + w.random.IntN(target.sizeBytes-event.RangeOffset)
+	case percentile < 39:
+		return w.drawChange(node, videos)
 	}
 	return func(ctx context.Context) Event { return w.client.requestVideo(ctx, event, target.id) }
 }
@@ -160,12 +164,18 @@ func (w *workload) drawVideo(videos, deleted []video) video {
 	case percentile < 55:
 		return w.hotSet[w.random.IntN(1+w.random.IntN(hotSetSize))]
 	case percentile < 65:
-		return drawElement(w.random, videos[max(0, len(videos)-recentCount):])
+		return drawRecent(w.random, videos)
 	case percentile < 75 && len(deleted) > 0:
-		return drawElement(w.random, deleted[max(0, len(deleted)-recentCount):])
+		return drawRecent(w.random, deleted)
+	case percentile < 85 && len(w.changed) > 0:
+		return drawRecent(w.random, w.changed)
 	default:
 		return drawElement(w.random, videos)
 	}
+}
+
+func drawRecent(random *rand.Rand, videos []video) video {
+	return drawElement(random, videos[max(0, len(videos)-recentCount):])
 }
 
 func drawElement[Element any](random *rand.Rand, elements []Element) Element {
