@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/storage/cache"
+	"github.com/coralreel/coralreel/internal/tools/checker/visibilityhistory"
 )
 
 // deletionDelay is how long a connected node may serve a deleted video.
@@ -31,7 +32,7 @@ func (cluster *cluster) runOperation(name string, gateway *node, operation func(
 		err = errGatewayStopped
 	}
 	outcome := " succeeded"
-	if err != nil && !errors.Is(err, videoid.ErrDeleted) {
+	if err != nil && !isRefusal(err) {
 		outcome = " failed"
 	}
 	cluster.withLock(func() { cluster.counts[name+outcome]++ })
@@ -91,7 +92,7 @@ func (process *process) readUncachedChunk(stream cache.Stream, id videoid.ID, in
 
 // readVideo reads as the gateway's HTTP handler does, and checks every chunk and the outcome.
 func (cluster *cluster) readVideo(gateway *node, subject *video) error {
-	isDeletionDue, hasServedBytes := false, false
+	isDeletionDue, hasServedBytes, startedAt := false, false, time.Now()
 	cluster.withLock(func() {
 		isDeletionDue = !subject.deletedAt.IsZero() && !cluster.connectedSince.IsZero() &&
 			min(time.Since(subject.deletedAt), time.Since(cluster.connectedSince)) > deletionDelay
@@ -122,20 +123,27 @@ func (cluster *cluster) readVideo(gateway *node, subject *video) error {
 		if isDeletionDue && hasServedBytes {
 			cluster.failLocked(subject, "gateway=%s served a deleted video", gateway.name)
 		}
-		if errors.Is(err, videoid.ErrDeleted) && !subject.isDeleteRequested {
-			cluster.failLocked(subject, "gateway=%s reported a live video as deleted", gateway.name)
+		if errors.Is(err, videoid.ErrDeleted) {
+			cluster.observeErasureLocked(subject, "gateway="+gateway.name+" reported a live video as deleted")
 		}
+		cluster.checkReadVisibilityLocked(gateway, subject, cluster.getReadWindowLocked(startedAt), hasServedBytes, err)
 	})
 	return err
 }
 
 func (cluster *cluster) deleteVideo(gateway *node, subject *video) error {
 	err := cluster.runOperation("delete", gateway, func(running *process) error {
+		deleteID := running.dataPath.Delete
 		cluster.withLock(func() {
 			subject.isDeleteRequested = true
 			cluster.traceLocked(subject, "%s starts a delete", gateway.name)
+			if len(subject.changes) > 0 {
+				deleteID = running.dataPath.Purge
+			} else {
+				subject.hasPlainDelete = true
+			}
 		})
-		return running.dataPath.Delete(running.ctx, subject.id)
+		return deleteID(running.ctx, subject.id)
 	})
 	cluster.withLock(func() {
 		if err == nil && subject.deletedAt.IsZero() {
@@ -182,7 +190,7 @@ func (cluster *cluster) listVideos(gateway *node, pageSize int) (ids []videoid.I
 		for _, subject := range expectedVideos {
 			switch isListed := slices.Contains(ids, subject.id); {
 			case len(subject.lostRecords) > 0:
-			case !isListed && !subject.isDeleteRequested:
+			case !isListed && !subject.isDeleteRequested && !subject.changes.MayShow(visibilityhistory.Delete, cluster.getReadWindowLocked(startedAt)):
 				cluster.failLocked(subject, "the list that gateway=%s started at %v lacks an acknowledged video", gateway.name, startedAt.Sub(cluster.startedAt))
 			case isListed && !subject.deletedAt.IsZero() && subject.deletedAt.Before(startedAt):
 				cluster.failLocked(subject, "the list that gateway=%s started at %v has a deleted video", gateway.name, startedAt.Sub(cluster.startedAt))

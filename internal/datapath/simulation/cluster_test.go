@@ -110,6 +110,7 @@ type node struct {
 	outdatedRegion int
 
 	refusesValues    atomic.Bool  // SetValue fails with blobstore.ErrFull.
+	clockOffset      atomic.Int64 // The time.Duration by which the wall clock is ahead.
 	verificationTime atomic.Int64 // The time.Duration that reading a record back takes.
 }
 
@@ -346,7 +347,7 @@ func (process *process) open(disk *memorystore.Store) {
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
 		MaxStorageRatio: cluster.maxStorageRatio, HeadLayout: cluster.headLayout,
 		Clock: clock.Clock{
-			GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) },
+			GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load() + process.clockOffset.Load()) },
 			AwaitResume:   func() { cluster.waitUntilRunning(process) },
 		},
 		Logger: slog.New(slog.DiscardHandler), Registerer: metrics,

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/tools/checker/visibilityhistory"
 )
 
 const (
@@ -42,10 +43,10 @@ func (cluster *cluster) waitForConvergence(stableTime time.Duration) {
 	startedAt, changedAt, writeCount := time.Now(), time.Now(), -1
 	for isConverged := false; !isConverged && !cluster.hasViolation(); {
 		time.Sleep(time.Second)
-		dueRelease := cluster.describeDueRelease()
+		dueWork := cmp.Or(cluster.describeDueRelease(), cluster.findVisibilityDeviation())
 		cluster.withLock(func() {
 			subject, deviation := cluster.findDeviationLocked()
-			deviation = cmp.Or(deviation, dueRelease)
+			deviation = cmp.Or(deviation, dueWork)
 			if deviation != "" || writeCount != cluster.writeCount {
 				changedAt, writeCount = time.Now(), cluster.writeCount
 			}
@@ -198,17 +199,22 @@ func (cluster *cluster) checkQuiescence(action func()) {
 	})
 }
 
-// checkReads expects the bytes of every live video, and no bytes of a deleted one, from a gateway.
+// checkReads expects the bytes of every live video, and no bytes of a deleted or hidden one, from a gateway, whether or not all
+// nodes are connected.
 func (cluster *cluster) checkReads(gateway *node) {
 	var videos []*video
 	cluster.withLock(func() { videos = slices.Clone(cluster.acknowledged) })
 	for _, subject := range videos {
 		var isDeleted bool
 		cluster.withLock(func() { isDeleted = !subject.deletedAt.IsZero() })
-		switch err := cluster.readVideo(gateway, subject); {
+		window := visibilityhistory.Window{SettledAt: cluster.getElapsed() - deletionDelay}
+		err := cluster.readVideo(gateway, subject)
+		window.End = cluster.getElapsed()
+		cluster.withLock(func() { cluster.checkReadVisibilityLocked(gateway, subject, window, err == nil, err) })
+		switch {
 		case isDeleted && !errors.Is(err, videoid.ErrDeleted):
 			cluster.fail(subject, "gateway=%s answered err=%v for a deleted video", gateway.name, err)
-		case err != nil && !errors.Is(err, videoid.ErrDeleted):
+		case err != nil && !isRefusal(err):
 			cluster.fail(subject, "gateway=%s cannot read an acknowledged video: %v", gateway.name, err)
 		}
 	}

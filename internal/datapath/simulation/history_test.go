@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/tools/checker/visibilityhistory"
 )
 
 var traceFlag = flag.Bool("trace", false, "on a failure, print the events of all videos, not only of the affected one")
@@ -24,19 +25,26 @@ type history struct {
 	writeCount   int // Puts and drops of records.
 	// connectedSince is when the last cut, pause, message fault or mass outage ended; zero during one.
 	connectedSince time.Time
-	violation      string // The first one, with its trace.
+	// hasWrongClocksEverywhere permits a retention to end early. Wrong clocks in one region do not.
+	hasWrongClocksEverywhere bool
+	violation                string // The first one, with its trace.
 }
 
 // video is what the clients have been promised about one video.
 type video struct {
 	id                videoid.ID
 	number            int
-	content           []byte // Nil unless the upload was acknowledged.
-	isDeleteRequested bool
+	content           []byte    // Nil unless the upload was acknowledged.
+	isDeleteRequested bool      // A purge has started, or an expiry has won.
 	deletedAt         time.Time // When a delete was first acknowledged.
 	isCommitted       bool      // A commit marker has been written.
 	// lostRecords holds what injected faults have destroyed on each node, until it is written again.
 	lostRecords map[*node]recordSet
+
+	changes          visibilityhistory.History // Without the purges. Its times count from the start of the run.
+	hasPlainDelete   bool                      // Unlike a purge, it counts candidates that are catching up, so a later restore can succeed.
+	longestRetention time.Duration
+	expiredAt        time.Duration // When an expiry first had an effect, or 0.
 }
 
 type event struct {

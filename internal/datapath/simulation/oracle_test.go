@@ -156,7 +156,7 @@ func (cluster *cluster) checkVideoLocked(subject *video) {
 		cluster.failLocked(subject, "the tombstone of an acknowledged delete would not survive a region plus two machines")
 	case subject.isDeleteRequested || subject.content == nil:
 	case intact&tombstoneRecord != 0:
-		cluster.failLocked(subject, "an acknowledged video has a tombstone that no client requested")
+		cluster.observeErasureLocked(subject, "an acknowledged video has a tombstone that no client requested")
 	case !isReadable(intact):
 		cluster.failLocked(subject, "an acknowledged video is lost")
 	case !machines.survivesFailures(isReadable):

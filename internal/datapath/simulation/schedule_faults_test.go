@@ -79,6 +79,7 @@ func isProtocolStep(current step) bool {
 	return current.write != nil || slices.Contains([]uint8{
 		uint8(wire.WriteReplica), uint8(wire.Restore), uint8(wire.PutFragments), uint8(wire.PutCommitMarkers), uint8(wire.PutTombstones),
 		uint8(wire.Inspect), uint8(wire.Encode), uint8(wire.Commit), uint8(wire.Release), uint8(wire.Pin),
+		uint8(wire.PrepareVisibility), uint8(wire.AcceptVisibility),
 	}, current.method)
 }
 

@@ -30,6 +30,7 @@ type schedule struct {
 	isFaultFree bool // Only clients and planned moves run, so every read must succeed.
 	// hasMultiRangeVideos makes the first upload, and the first after the initial ones, exceed maxRangeBytes.
 	hasMultiRangeVideos bool
+	changesVisibility   bool             // See runVisibilityClients.
 	extraActions        []weightedAction // Enabled in every run.
 	actions             sync.WaitGroup
 
@@ -81,6 +82,9 @@ func (schedule *schedule) run(random *rand.Rand) {
 	schedule.setInterceptor(schedule.injectFaults)
 	for range initialVideoCount {
 		schedule.runUpload(random)
+	}
+	if schedule.changesVisibility {
+		schedule.actions.Go(schedule.runVisibilityClients)
 	}
 	for range actionCount {
 		schedule.startAction(random, chooseElement(random, choices))
@@ -141,7 +145,7 @@ func (schedule *schedule) runUpload(random *rand.Rand) {
 func (schedule *schedule) runRead(random *rand.Rand) { schedule.withVideo(random, schedule.readOnce) }
 
 func (schedule *schedule) readOnce(gateway *node, subject *video) {
-	if err := schedule.readVideo(gateway, subject); err != nil && schedule.isFaultFree && !errors.Is(err, videoid.ErrDeleted) && !errors.Is(err, errGatewayStopped) {
+	if err := schedule.readVideo(gateway, subject); err != nil && schedule.isFaultFree && !isRefusal(err) && !errors.Is(err, errGatewayStopped) {
 		schedule.fail(subject, "gateway=%s failed a read without a fault: %v", gateway.name, err)
 	}
 }

@@ -29,6 +29,8 @@ func TestSeeds(t *testing.T) {
 		"fault at a step", "failed step", "slow disk operation", "stalled disk operation", "corruptions", "old disk", "failed volume",
 		"replaced region", "rebuilt region", "wiped region", "restart of the survivors",
 		"upload succeeded", "read succeeded", "delete succeeded", "demotion succeeded", "pin succeeded", "list succeeded", "read after deletion",
+		"visibility block succeeded", "visibility unblock succeeded", "visibility delete succeeded", "visibility restore succeeded",
+		"expiries", "superseded late request", "read of a hidden video", "clock offset",
 	})
 }
 
@@ -97,6 +99,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 // runRandomSchedule runs the seed's schedule, heals the cluster, and checks it.
 func runRandomSchedule(cluster *cluster, random *rand.Rand) {
 	schedule := &schedule{cluster: cluster, isFaultFree: cluster.seed%8 == 0, hasMultiRangeVideos: cluster.seed%10 == 0, damagedRegion: -1}
+	schedule.changesVisibility = cluster.seed%7 < 3
 	schedule.runAndCheck(random)
 }
 
@@ -132,15 +135,15 @@ func flapLinks(cluster *cluster, random *rand.Rand) {
 	time.Sleep(deletionDelay + time.Millisecond)
 }
 
-// checkCachesArePurged reads every deleted video through every gateway.
+// checkCachesArePurged reads every video that was deleted or hidden through every gateway.
 func checkCachesArePurged(cluster *cluster) {
 	var reads sync.WaitGroup
 	gateways := cluster.listNodes()
 	cluster.withLock(func() {
 		for _, subject := range cluster.acknowledged {
 			for _, gateway := range gateways {
-				if !subject.deletedAt.IsZero() {
-					reads.Go(func() { _ = cluster.readVideo(gateway, subject) }) // It fails the run if it gets bytes.
+				if !subject.deletedAt.IsZero() || len(subject.changes) > 0 {
+					reads.Go(func() { _ = cluster.readVideo(gateway, subject) }) // The oracle checks the outcome.
 				}
 			}
 		}

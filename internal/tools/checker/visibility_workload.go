@@ -31,7 +31,7 @@ func (c *client) changeVisibility(ctx context.Context, event Event, id string) E
 	url := c.nodes.getNode(event.Node).URL + "/v1/videos/" + id
 	if event.HasPrecondition {
 		var state Event
-		c.sendRequest(ctx, &state, http.MethodGet, url+"/visibility", nil)
+		c.sendRequest(ctx, &state, http.MethodGet, url+"/state", nil)
 		event.HasPrecondition, event.ETag = state.Status == http.StatusOK, state.ETag
 	}
 	route := map[Operation]struct{ method, suffix string }{
