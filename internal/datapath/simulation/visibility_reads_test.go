@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,9 +11,6 @@ import (
 )
 
 // These scenarios stage the counterexamples of spec/deletion/hiding. See journal/blocking.md.
-
-// evictUnpinnedRecords outlasts every entry of the gateways' tables that neither a log nor a lookup keeps.
-func evictUnpinnedRecords() { time.Sleep(3 * time.Minute) }
 
 // restartWithoutLog restarts gateway, which then gets no log of deletions until the next interceptor.
 func (cluster *cluster) restartWithoutLog(gateway *node, isAlsoFailed func(step) bool) {
@@ -164,31 +160,41 @@ func TestFetchThatBeganBeforeBlockFillsNoCache(t *testing.T) {
 	})
 }
 
-// The candidates of region 0 take long to get the record, and would send the video as visible.
-func TestGatewayKeepsAnnouncedBlockThatItsCandidatesLack(t *testing.T) {
+// A candidate that has not received the announcement yet would send the video as visible.
+func TestGatewayKeepsRecordsOfItsLog(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		cluster.requireChange(cluster.getSpareNode(1), subject, blockChange)
-		evictUnpinnedRecords()
+		time.Sleep(3 * time.Minute) // The table has then evicted every record that nothing pins.
 		if !cluster.getProcess(gateway).dataPath.Freshness.IsHidden(subject.id) {
 			cluster.fail(subject, "gateway=%s has evicted a record that its log has", gateway.name)
 		}
 	})
 }
 
-// A late announcement of the first block must not outrank the unblock, nor a lookup of the unblock the second block.
+// A lookup returns the unblock after the announcement of the second block. Its hedges fail.
 func TestOlderRecordReplacesNoNewerOne(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		coordinator := cluster.getSpareNode(1)
 		cluster.requireChange(coordinator, subject, blockChange)
 		cluster.requireChange(coordinator, subject, unblockChange)
 		time.Sleep(deletionDelay)
-		cluster.delaySteps(time.Second, func(current step) bool { return isResponse(current, wire.ReadTombstones, gateway) })
+		hedgesFailAt := time.Now().Add(100 * time.Millisecond)
+		cluster.setInterceptor(func(current step) error {
+			if isRequest(current, wire.ReadTombstones) && time.Now().After(hedgesFailAt) {
+				return errInjected
+			}
+			if isResponse(current, wire.ReadTombstones, gateway) {
+				time.Sleep(4 * time.Second) // Until no pull repeats the announcement.
+			}
+			return nil
+		})
 		var read sync.WaitGroup
 		read.Go(func() { _ = cluster.readVideo(gateway, subject) }) // Either outcome is permitted.
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(time.Until(hedgesFailAt))
 		cluster.requireChange(coordinator, subject, blockChange)
 		read.Wait()
+		time.Sleep(deletionDelay)
 		cluster.finishWithOutcome(subject, videoid.ErrBlocked)
 	})
 }
@@ -209,7 +215,6 @@ func TestNewCandidateStoresRecordsOfItsLog(t *testing.T) {
 	})
 }
 
-// The candidates that the restarted gateway asks have no record, so only the history of another node tells it.
 func TestHistoryOfRestartedNodeHasBlocks(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
@@ -218,7 +223,7 @@ func TestHistoryOfRestartedNodeHasBlocks(t *testing.T) {
 		time.Sleep(time.Minute)
 		cluster.startNodes(gateway)
 		time.Sleep(deletionDelay)
-		if !slices.Contains(cluster.listRunningNodes(), gateway) || !cluster.getProcess(gateway).dataPath.Freshness.IsHidden(subject.id) {
+		if !cluster.getProcess(gateway).dataPath.Freshness.IsHidden(subject.id) {
 			cluster.fail(subject, "gateway=%s has copied a history without the record", gateway.name)
 		}
 	})

@@ -16,14 +16,15 @@ import (
 
 // These scenarios stage the counterexamples of spec/deletion/register. See journal/blocking.md.
 
-// The restore runs between the phases of the expiry. The offsets give it a higher ballot, a lower one, and the same one.
+// The restore runs between the phases of the expiry. A coordinator's first ballot follows the promise that it knows.
 func TestRestoreBetweenPhasesOfExpiryWins(t *testing.T) {
-	for _, offsets := range []struct{ restore, expiry time.Duration }{{time.Hour, 0}, {-time.Hour, 0}, {-time.Hour, -time.Hour}} {
-		t.Run(fmt.Sprintf("%+v", offsets), func(t *testing.T) {
+	for name, ballotOffset := range map[string]visibility.Ballot{"lower ballot": -10, "same ballot": 0, "higher ballot": 10} {
+		t.Run(name, func(t *testing.T) {
 			simulateScenario(t, func(cluster *cluster) {
 				subject, restorer, expirer := cluster.createDueVideo(), cluster.getSpareNode(1), cluster.getSpareNode(2)
-				cluster.setClockOffset(offsets.restore, restorer)
-				cluster.setClockOffset(offsets.expiry, expirer)
+				expiryBallot := visibility.Ballot(time.Now().Add(time.Hour).UnixMicro())
+				cluster.mergeVisibilityRecord(expirer, visibility.Record{ID: subject.id, PromisedBallot: expiryBallot})
+				cluster.mergeVisibilityRecord(restorer, visibility.Record{ID: subject.id, PromisedBallot: expiryBallot + ballotOffset})
 				delayedRule := newVoteRule(expirer, listSecondSlots())
 				delayedRule.acceptDelay = 2 * time.Second
 				cluster.restrictVotes(newVoteRule(restorer, listFirstSlots()), delayedRule)
@@ -63,8 +64,7 @@ func TestExpiredValueWithoutVotesErasesNothing(t *testing.T) {
 		cluster.restrictVotes(voteRule{coordinator: restorer, acceptDelay: 3 * time.Second})
 		time.AfterFunc(500*time.Millisecond, func() {
 			for slot := range 9 {
-				expired := visibility.NewProposal(subject.id, deletion.PromisedBallot+1, deletion.Value)
-				cluster.getProcess(cluster.getHolder(slot)).dataPath.Visibility.MergeAnnounced([]visibility.Record{expired})
+				cluster.mergeVisibilityRecord(cluster.getHolder(slot), visibility.NewProposal(subject.id, deletion.PromisedBallot+1, deletion.Value))
 			}
 		})
 		cluster.requireChange(restorer, subject, restoreChange)
@@ -174,11 +174,14 @@ func TestNewCandidateKeepsPromiseOfItsPredecessor(t *testing.T) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(1)
 		cluster.restrictVotes(voteRule{coordinator: gateway, acceptSlots: []int{}})
 		cluster.requireFailedChange(gateway, subject, blockChange, visibilitystore.ErrNotDurable)
+		time.Sleep(time.Second) // The accepts that are still in flight fail too.
 		expected := cluster.getVisibilityRecord(cluster.getHolder(0), subject).PromisedBallot
 		cluster.drainNodes(cluster.getHolder(0))
 		cluster.finishScenario()
-		if actual := cluster.getVisibilityRecord(cluster.getHolder(0), subject).PromisedBallot; actual != expected || expected == 0 {
-			cluster.fail(subject, "the new candidate has promisedBallot=%d, expected %d", actual, expected)
+		for slot := range 9 {
+			if actual := cluster.getVisibilityRecord(cluster.getHolder(slot), subject).PromisedBallot; actual != expected || expected == 0 {
+				cluster.fail(subject, "slot=%d has promisedBallot=%d, expected %d", slot, actual, expected)
+			}
 		}
 	})
 }

@@ -122,3 +122,7 @@ func (cluster *cluster) finishWithOutcome(subject *video, expectedErr error) {
 func (cluster *cluster) getVisibilityRecord(member *node, subject *video) visibility.Record {
 	return cluster.getProcess(member).dataPath.Visibility.GetRecord(subject.id)
 }
+
+func (cluster *cluster) mergeVisibilityRecord(member *node, record visibility.Record) {
+	cluster.getProcess(member).dataPath.Visibility.MergeAnnounced([]visibility.Record{record})
+}

@@ -55,7 +55,7 @@ func main() {
 func listAllGuards() []guard {
 	return slices.Concat(
 		listGuards(), listStoreGuards(), listRepairGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards(),
-		listIdentityGuards(), listExchangeGuards(), listResumableGuards())
+		listIdentityGuards(), listExchangeGuards(), listResumableGuards(), listRegisterGuards(), listHidingGuards())
 }
 
 // hasOwnTests holds for the packages that the simulation of the data path does not run.
