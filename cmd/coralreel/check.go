@@ -35,13 +35,14 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Check a local cluster's promises under load and random faults",
-		Long: `Upload, read, delete, list and demote videos while a seeded schedule impairs up to a region plus
-two machines at a time: it kills, pauses, wipes and cuts them off, fills their disks and injects I/O
+		Long: `Upload, read, block, delete, list and demote videos while a seeded schedule impairs up to a region
+plus two machines at a time: it kills, pauses, wipes and cuts them off, fills their disks and injects I/O
 errors. It also replaces nodes, leaves failed disks in place once they are repaired, and restarts the
 surviving nodes during an outage. Then read every video back, save the record of all requests, and check
 it against each promise. The exit code is 1 if any was violated.
 
-Start the cluster with a heat.half_life of a few seconds, so that videos change tiers during the run.`,
+Start the cluster with a heat.half_life of a few seconds, so that videos change tiers during the run.
+With a delete.retention, such as 20s, the run also restores videos, and lets others expire.`,
 		Example: "  coralreel dev up --detach --set heat.half_life=3s\n  coralreel check --seed 7 --duration 5m\n  coralreel check --record .coralreel/history-7.jsonl",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },

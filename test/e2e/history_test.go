@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,7 +15,7 @@ import (
 func TestHistoryUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	c := cluster{T: t, directory: t.TempDir(), upArguments: []string{"--capacity-disks", "2"}}
-	c.createProcesses(5, 4, "heat.half_life=1s", "repair.delay=3s", "scrub.interval=30s")
+	c.createProcesses(5, 4, "heat.half_life=1s", "repair.delay=3s", "scrub.interval=30s", "delete.retention=20s")
 	output := c.runCommand("check", "--seed", "3", "--duration", "45s", "--rounds", "5", "--rate", "100", "--json")
 	var report checker.Report
 	c.requireSuccess(json.Unmarshal([]byte(output), &report))
@@ -26,6 +27,10 @@ func TestHistoryUnderRandomFaults(t *testing.T) {
 	} {
 		c.expect(report.Faults[name] > 0, "the run lacks fault=%q", name)
 	}
+	for _, operation := range []checker.Operation{checker.OperationBlock, checker.OperationUnblock, checker.OperationRetain, checker.OperationRestore} {
+		c.expect(report.Outcomes[operation][http.StatusNoContent] > 0, "the run lacks an acknowledged operation=%s", operation)
+	}
+	c.expect(report.Outcomes[checker.OperationGet][http.StatusUnavailableForLegalReasons] > 0, "the run read no blocked video")
 	c.expect(c.sumMetric("coralreel_demotions_total") > 0 && c.sumMetric("coralreel_promotions_total") > 0, "the run did not move videos both ways")
 
 	// The same record with one wrong byte in one response must fail.

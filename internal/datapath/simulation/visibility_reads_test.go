@@ -185,7 +185,7 @@ func TestOlderRecordReplacesNoNewerOne(t *testing.T) {
 				return errInjected
 			}
 			if isResponse(current, wire.ReadTombstones, gateway) {
-				time.Sleep(4 * time.Second) // Until no pull repeats the announcement.
+				time.Sleep(2 * time.Second)
 			}
 			return nil
 		})
@@ -193,8 +193,13 @@ func TestOlderRecordReplacesNoNewerOne(t *testing.T) {
 		read.Go(func() { _ = cluster.readVideo(gateway, subject) }) // Either outcome is permitted.
 		time.Sleep(time.Until(hedgesFailAt))
 		cluster.requireChange(coordinator, subject, blockChange)
+		// A pull may repeat the announcement, and so shorten the time in which the gateway would serve the video.
+		for range 300 {
+			if time.Sleep(10 * time.Millisecond); !cluster.getProcess(gateway).dataPath.Freshness.IsHidden(subject.id) {
+				cluster.fail(subject, "gateway=%s has replaced the second block by the unblock", gateway.name)
+			}
+		}
 		read.Wait()
-		time.Sleep(deletionDelay)
 		cluster.finishWithOutcome(subject, videoid.ErrBlocked)
 	})
 }

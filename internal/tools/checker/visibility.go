@@ -67,7 +67,7 @@ func (c *checker) checkRefusal(video *videoHistory, event Event) {
 
 // checkErasureIsFinal checks a block, an unblock or a restore that was acknowledged.
 func (c *checker) checkErasureIsFinal(video *videoHistory, event Event) {
-	if video.deletedAt < event.Start {
+	if c.record.Retention > 0 && video.deletedAt < event.Start { // Without a retention, a purge counts candidates that are catching up.
 		c.addViolation(RuleResurrected, event, "purged at %v", video.deletedAt)
 	}
 	// A failed purge may leave a tombstone on one candidate, which gives 410 to some requests only.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // getRetention returns the cluster's delete.retention.
@@ -14,8 +16,8 @@ func (c *client) getRetention(ctx context.Context, node string) (time.Duration, 
 		return 0, err
 	}
 	for _, member := range status.Nodes {
-		if text, isSet := member.Settings.Shared["delete.retention"]; isSet {
-			retention, err := time.ParseDuration(text)
+		if text, isSet := member.Settings.Shared[config.KeyDeleteRetention]; isSet {
+			retention, err := config.ParseDuration(text)
 			if err != nil {
 				return 0, fmt.Errorf("parse delete.retention: node=%s: %w", member.Name, err)
 			}
