@@ -30,7 +30,7 @@ func (local *Store) assessVisibility(id videoid.ID) wire.Freshness {
 	view := local.Network.GetView()
 	hasRecords := local.Groups.hasVisibilityRecords(view, id.GetGroup()) // The round that makes it true adds records, so it is read first.
 	switch {
-	case local.getVisibility(id).IsHidden(): // Guards: ResponseCarriesRecord, HolderAnswersNoDeletion.
+	case local.getVisibility(id).IsHidden(): // Guards: HiddenResponseIsStale, HolderAnswersNoDeletion.
 		return wire.FreshnessStale
 	case view.AllowsFormat(clustermap.FormatVersion4) && hasRecords:
 		return wire.FreshnessVisible

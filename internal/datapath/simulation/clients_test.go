@@ -187,12 +187,14 @@ func (cluster *cluster) listVideos(gateway *node, pageSize int) (ids []videoid.I
 		return nil, err
 	}
 	cluster.withLock(func() {
+		window := visibilityhistory.Window{SettledAt: startedAt.Sub(cluster.startedAt), End: cluster.getElapsed()}
 		for _, subject := range expectedVideos {
 			switch isListed := slices.Contains(ids, subject.id); {
 			case len(subject.lostRecords) > 0:
-			case !isListed && !subject.isDeleteRequested && !subject.changes.MayShow(visibilityhistory.Delete, cluster.getReadWindowLocked(startedAt)):
+			case !isListed && !subject.isDeleteRequested && !subject.changes.MayShow(visibilityhistory.Delete, window):
 				cluster.failLocked(subject, "the list that gateway=%s started at %v lacks an acknowledged video", gateway.name, startedAt.Sub(cluster.startedAt))
-			case isListed && !subject.deletedAt.IsZero() && subject.deletedAt.Before(startedAt):
+			case isListed && !subject.deletedAt.IsZero() && subject.deletedAt.Before(startedAt),
+				isListed && !subject.changes.MayShow(visibilityhistory.Restore, window):
 				cluster.failLocked(subject, "the list that gateway=%s started at %v has a deleted video", gateway.name, startedAt.Sub(cluster.startedAt))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/tools/checker/visibilityhistory"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -155,7 +156,20 @@ func (schedule *schedule) runChange(random *rand.Rand) {
 		resume := schedule.abandonChange(schedule.chooseNode(random), subject, change)
 		defer resume()
 	}
+	if random.IntN(4) == 0 {
+		schedule.disturbVotes(random)
+	}
 	_ = schedule.changeVisibility(gateway, subject, change) // The oracle checks every outcome.
 	time.Sleep(deletionDelay + time.Millisecond)
 	schedule.readOnce(reader, subject)
+}
+
+// disturbVotes briefly fails or delays one phase on about half of the nodes, which leaves promises and values on a few candidates.
+func (schedule *schedule) disturbVotes(random *rand.Rand) {
+	fault := &stepFault{
+		method:     uint8(chooseElement(random, []wire.Method[wire.VisibilityRecords, wire.VisibilityVotes]{wire.PrepareVisibility, wire.AcceptVisibility})),
+		isResponse: random.IntN(3) == 0, nodeMask: random.Uint64(), endsAt: time.Now().Add(drawDuration(random, 2*time.Second)),
+		delay: chooseElement(random, []time.Duration{0, drawDuration(random, deletionDelay)}),
+	}
+	schedule.withLock(func() { schedule.stepFaults = append(schedule.stepFaults, fault) })
 }

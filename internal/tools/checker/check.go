@@ -198,6 +198,8 @@ func (c *checker) checkList(event Event) {
 		}
 		if isListed[index] && c.isAfterDeleteDeadline(video, event) {
 			c.addViolation(RuleResurrected, event, "deleted at %v", video.deletedAt)
+		} else if isListed[index] && !video.changes.MayShow(visibilityhistory.Restore, c.getWindow(event)) {
+			c.addViolation(RuleResurrected, event, "deleted with a retention over %v before", deleteTimeout)
 		}
 	}
 }

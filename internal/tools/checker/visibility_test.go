@@ -60,6 +60,7 @@ func TestCheckCatchesPlantedVisibilityViolations(t *testing.T) {
 		"412 after an opposite request":      {[]Event{block, modifyEvent(newChange(101, OperationUnblock, http.StatusPreconditionFailed), markConditional)}, ""},
 		"412 because of the other field":     {[]Event{block, modifyEvent(newChange(101, OperationRestore, http.StatusPreconditionFailed), markConditional)}, RuleInvalidFailure},
 		"listing lacks a retained video":     {[]Event{retain, newList(110)}, ""},
+		"listing has a retained video":       {[]Event{retain, newList(110, keptVideo)}, RuleResurrected},
 		"listing lacks a restored video":     {[]Event{retain, restore, newList(120)}, RuleUnlisted},
 		"listing lacks a blocked video":      {[]Event{block, newList(110)}, RuleUnlisted},
 		"unblock in an isolated region":      {[]Event{inWest(acknowledge(20, OperationUnblock))}, RuleIsolatedWrite},
