@@ -1,6 +1,6 @@
 package main
 
-// listReadGuards returns the guards of a read that waits on an event loop.
+// listReadGuards returns the guards of a read that waits on an event loop, and of a read of a hidden video.
 func listReadGuards() []guard {
 	const path = "internal/datapath/read/loopread.go"
 	return []guard{
@@ -23,6 +23,31 @@ func listReadGuards() []guard {
 			"a read on a loop retries after another read's timeout", path,
 			"stream.mustRetry(read.err)", "false",
 			"TestReadOnLoopOutlastsTheDeadlineOfItsFlight",
+		},
+		{
+			"hidden read: a replica is stale", "internal/datapath/rebuild/candidate.go",
+			"resolver.Local.MayBeHidden(request.Range.ID)", "false",
+			"TestEveryOperationFindsABlockWithoutAnnouncement",
+		},
+		{
+			"hidden read: a head is stale", "internal/datapath/fetch/head.go",
+			"result.Freshness == wire.FreshnessVisible", "true",
+			"TestEveryOperationFindsABlockWithoutAnnouncement",
+		},
+		{
+			"hidden read: a started view checks the table", "internal/datapath/read/stream.go",
+			" || stream.reader.Freshness.IsHidden(stream.id)", "",
+			"TestStartedViewEndsAtABlock",
+		},
+		{
+			"hidden read: a relay returns the records", "internal/datapath/deletion/relay.go",
+			"record.AcceptedBallot != 0", "false",
+			"TestRelayedLookupFindsABlock",
+		},
+		{
+			"hidden read: a fetch that begins after the record is stale", "internal/datapath/fetch/fetch.go",
+			"options.Freshness.IsHidden(id)", "false",
+			"TestReadAheadThatStartsAfterABlockGivesNoCacheHit",
 		},
 	}
 }
