@@ -473,11 +473,12 @@ type ListedVideo struct {
 
 // ListVideosResponse answers a ListVideosRequest.
 type ListVideosResponse struct {
-	IsSynced   bool // The node alone has a record of every video that was acknowledged from its slot.
-	Videos     []ListedVideo
-	IsIntact   bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
-	Reserved   bool
-	IsVerified bool // As in Summary.
+	IsSynced     bool // The node alone has a record of every video that was acknowledged from its slot.
+	Videos       []ListedVideo
+	IsIntact     bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
+	Reserved     bool
+	IsVerified   bool // As in Summary.
+	ReservedFlag bool // Release 0.6.0 sends it.
 	// Records are the node's first Limit visibility records after After. They end with Videos if that has Limit elements.
 	Records []visibility.Record
 }

@@ -2049,8 +2049,8 @@ func (z *ListVideosRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.IsSynced)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Videos)))
 	for za0001 := range z.Videos {
@@ -2062,6 +2062,7 @@ func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsIntact)
 	o = msgp.AppendBool(o, z.Reserved)
 	o = msgp.AppendBool(o, z.IsVerified)
+	o = msgp.AppendBool(o, z.ReservedFlag)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0003 := range z.Records {
 		o, err = (*encodedRecord)(&z.Records[za0003]).MarshalMsg(o)
@@ -2165,6 +2166,14 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReservedFlag, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReservedFlag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -2204,7 +2213,7 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVideosResponse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Records {
 		s += (*encodedRecord)(&z.Records[za0003]).Msgsize()
 	}
