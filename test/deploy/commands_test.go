@@ -63,7 +63,7 @@ func createOperatorDirectory(t *testing.T) string {
 	for _, path := range []string{"bin", "recovered", "deployment/authority", "deployment/nodes/a", "deployment/controllers/a-controller"} {
 		testcluster.Require(t, os.MkdirAll(filepath.Join(directory, path), 0o700))
 	}
-	for _, name := range strings.Fields("coralreel ssh rsync systemctl journalctl dpkg gpg tar rm cp mkdir cat head cmp date sleep") {
+	for _, name := range strings.Fields("coralreel coralreel-s3 aws ssh rsync systemctl journalctl dpkg gpg tar rm cp mkdir cat head cmp date sleep") {
 		testcluster.Require(t, os.WriteFile(filepath.Join(directory, "bin", name), []byte(stubProgram), 0o700))
 	}
 	testcluster.Require(t, os.WriteFile(filepath.Join(directory, "deployment/authority/admin.tokens"), []byte("token\n"), 0o600))
