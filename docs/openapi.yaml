@@ -66,7 +66,7 @@ paths:
                   states:
                     description: One for each ID, if the request has state or deleted_since
                     type: array
-                    items:
+                    items: &hiddenState
                       type: object
                       required: [blocked]
                       properties:
@@ -1093,6 +1093,7 @@ components:
         - type: object
           required: [demotion_paused, regions]
           properties:
+            state: *hiddenState
             demotion_paused: {type: boolean}
             regions:
               type: array

@@ -22,8 +22,9 @@ func newExplainCommand() *cobra.Command {
 		Short: "Show where a video is stored, and why it is in its tier",
 		Long: `Show a video's tier, the nodes that hold its replicas and fragments, and each
 region's heat with the policy's decision. It needs the admin token, and does not
-count as a read. For a deleted video, show the nodes that still have its bytes
-in a file, those that could not tell, and the disks that need wiping.`,
+count as a read. It says if the video is blocked, or deleted and restorable.
+For a permanently deleted one, show the nodes that still have its bytes in a file,
+those that could not tell, and the disks that need wiping.`,
 		Example: `  coralreel explain "$ID"
   coralreel explain "$ID" --json | jq -r .tier`,
 		Args: cobra.ExactArgs(1),
@@ -87,6 +88,13 @@ func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
 	fmt.Fprintf(table, "Video\t%s, %s, uploaded %s\n", formatSize(id.GetSizeBytes()), id.GetMediaType(),
 		id.GetCreatedAt().UTC().Format(time.RFC3339))
 	fmt.Fprintf(table, "Group\t%d\n", id.GetGroup())
+	if state := explanation.State; state != nil && state.IsBlocked {
+		fmt.Fprintln(table, "BLOCKED\tuntil 'coralreel unblock'")
+	}
+	if state := explanation.State; state != nil && !state.DeletedAt.IsZero() {
+		fmt.Fprintf(table, "DELETED\tat %s; 'coralreel restore' undoes that until %s\n",
+			state.DeletedAt.Format(time.RFC3339), state.RetainedUntil.Format(time.RFC3339))
+	}
 	if explanation.UnreadableReason != "" && explanation.IsIsolated {
 		fmt.Fprintln(table, "UNKNOWN\tthe answering node reaches no other region and cannot read the video; ask a node of another region")
 	} else if explanation.UnreadableReason != "" {

@@ -35,12 +35,12 @@ func appendVideoID(ids []string, text string) ([]string, error) {
 	return append(ids, video.ID), err
 }
 
-// appendInputIDs ignores blank lines, comments and the quotes around an ID.
+// appendInputIDs ignores blank lines, comments, the quotes around an ID, and the empty columns of a spreadsheet after it.
 func appendInputIDs(ids []string, input io.Reader) (_ []string, err error) {
 	lines := bufio.NewScanner(textinput.NewReader(input))
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
-		text := textinput.TrimText(lines.Text())
+		text := strings.TrimRight(textinput.TrimText(lines.Text()), ",; \t")
 		if text == "" || text[0] == '#' {
 			continue
 		}

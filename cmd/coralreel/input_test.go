@@ -16,7 +16,7 @@ import (
 func TestDeleteReadsListsAsEditorsWriteThem(t *testing.T) {
 	f := newVideoCommandFixture(t)
 	encodeUTF16 := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String
-	for _, template := range []string{"<1>\r<2>\r", "# Ticket 123\r\n\"<1>\"\r\n '<2>' "} {
+	for _, template := range []string{"<1>\r<2>\r", "# Ticket 123\r\n\"<1>\"\r\n '<2>' ", "<1>,\n,\n\"<2>\";;\n"} {
 		for _, isUTF16 := range []bool{false, true} {
 			f.input = strings.NewReplacer("<1>", f.AddVideo([]byte("a"), ""), "<2>", f.AddVideo([]byte("b"), "")).Replace(template)
 			if isUTF16 {

@@ -29,6 +29,8 @@ func TestBlocksAndRestorableDeletes(t *testing.T) {
 	source.runCommand("delete", "--purge", purged.id)
 	source.waitForReadStatus(http.StatusGone, retained)
 	source.expectClientErrors(blocked, retained, purged)
+	explanation := source.runCommand("explain", restored.id)
+	source.expect(strings.Contains(explanation, "BLOCKED") && strings.Contains(explanation, "DELETED"), "explanation=%s", explanation)
 	source.expectListing([]video{blocked, visible})
 	source.expectListing([]video{retained, restored}, "--deleted-since", "1h")
 	source.expectListing(nil, "--deleted-since", "1ms")

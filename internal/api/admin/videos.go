@@ -12,12 +12,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
+	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -106,17 +108,25 @@ func (server server) demoteVideo(ctx context.Context, id videoid.ID) (any, error
 // Explanation is the body of GET /v1/videos/{id}/explanation.
 type Explanation struct {
 	status.Placement
+	// State is nil if no quorum has reported it, as before the upgrade to format version 4.
+	State            *client.State                   `json:"state,omitempty"`
 	IsDemotionPaused bool                            `json:"demotion_paused"`
 	Regions          []heattracker.RegionExplanation `json:"regions"`
 }
 
 func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, error) {
+	outcomes := make(chan visibilitystore.Outcome, 1) // An unreachable holder then delays both calls at once.
+	go func() { outcomes <- server.Node.ReadVisibility(ctx, []videoid.ID{id})[0] }()
 	view := server.Node.Network.GetView()
 	placement, err := status.FindPlacement(ctx, view, id)
 	if err != nil {
 		return nil, err
 	}
-	return Explanation{Placement: placement, IsDemotionPaused: view.IsDemotionPaused, Regions: server.Node.Heat.Explain(ctx, id)}, nil
+	explanation := Explanation{Placement: placement, IsDemotionPaused: view.IsDemotionPaused, Regions: server.Node.Heat.Explain(ctx, id)}
+	if outcome := <-outcomes; outcome.Err == nil {
+		explanation.State = new(describeState(outcome.Record))
+	}
+	return explanation, nil
 }
 
 // PromotionRequest is the body of POST /v1/promotions.
