@@ -25,6 +25,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Erasing deleted bytes](erasure.md)
 - [Pins replicate like tombstones](replicated-pins.md)
 - [Blocks, and deletes that can be undone: designed, not built](blocking.md)
+- [How the register of blocks is stored and served](visibility-store.md)
 - [How reads follow a block or a retention](hidden-reads.md)
 - [Current copies, and restores over existing files](copied-directories.md)
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -161,6 +162,40 @@ func TestRecordIsRemovedOnceEveryCandidateHasItsTombstone(t *testing.T) {
 		time.Sleep(70 * time.Second)
 		if slices.ContainsFunc(slots, hasRecord) {
 			cluster.fail(subject, "a candidate still has the record of a purged video")
+		}
+	})
+}
+
+func TestFullTableRefusesOnlyFurtherVideos(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.failVisibilityPulls()
+		records := newUnblockedRecords(visibilitystore.MaxRecordCount+1, 1)
+		known, further := records[1], records[0]
+		cluster.getVisibilityStore(0).MergeAnnounced(records[1:])
+		known.PromisedBallot++
+		view, request := cluster.getProcess(cluster.getSpareNode(0)).dataPath.Network.GetView(), &wire.VisibilityRecords{Records: []visibility.Record{known, further}}
+		response, err := peer.Call(cluster.ctx, view, cluster.getHolder(0).index, wire.PrepareVisibility, request, peer.Options{Timeout: time.Minute})
+		cluster.requireSuccess(err)
+		if response.Votes[0].Status != wire.StatusOK || response.Votes[1].Status != wire.StatusTooManyRecords {
+			cluster.fail(nil, "votes=%+v, expected a refusal of only the second video", response.Votes)
+		}
+		if cluster.getVisibilityStore(0).MergeAnnounced(records[:1]); cluster.getVisibilityStore(0).CountRecords() != len(records) {
+			cluster.fail(nil, "the full table has declined a merge")
+		}
+	})
+}
+
+// A response has at most 8,192 records.
+func TestReplacedCandidatePullsEveryPageOfVisibilityRecords(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.saveVisibilityRecords(newUnblockedRecords(9000, 1), 1, 2, 3, 4, 5, 6, 7, 8)
+		cluster.wipeNodes(cluster.getHolder(0))
+		cluster.startNodes(cluster.getHolder(0))
+		for !cluster.getLocalStore(0).Groups.IsReady(0) && time.Since(cluster.startedAt) < time.Minute {
+			time.Sleep(time.Millisecond)
+		}
+		if actual, expected := cluster.getVisibilityStore(0).GetDigest(0), cluster.getVisibilityStore(1).GetDigest(0); actual != expected {
+			cluster.fail(nil, "digest=%v when the node is ready, expected %v", actual, expected)
 		}
 	})
 }

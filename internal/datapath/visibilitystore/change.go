@@ -148,9 +148,13 @@ func (request *request) acceptProposals(ctx context.Context, videos []*video, pr
 		method: wire.AcceptVisibility, ids: listIDs(videos), buildRequest: buildRecordRequest(proposals),
 		isQuorum: (*clustermap.Map).AreReplicasDurable, // Guard: AcceptNeedsDurableSet.
 	}
+	var awaitNeighbors func()
+	accept.onFirstVotes = func() { // A stored record spreads in any case, so its announcement shares the phase's round trip.
+		awaitNeighbors = request.AnnounceRecords(ctx, slices.DeleteFunc(slices.Clone(proposals), func(record visibility.Record) bool { return record.IsExpired }))
+	}
 	tallies := accept.collectVotes(ctx, view)
 	timeoutErr := request.checkTimeout(ctx)
-	var accepted, hidden []visibility.Record
+	var accepted []visibility.Record
 	for index, current := range videos {
 		if !current.recordPhase(view, &tallies[index], timeoutErr) {
 			continue
@@ -159,14 +163,13 @@ func (request *request) acceptProposals(ctx context.Context, videos []*video, pr
 			current.needsTombstone = true
 			continue
 		}
-		if accepted = append(accepted, current.Record); current.Record.IsHidden() {
-			hidden = append(hidden, current.Record)
-		}
+		accepted = append(accepted, current.Record)
 	}
 	request.PublishRecords(accepted)
-	if len(hidden) > 0 { // The announcement then outlives a crash of this node and of every candidate.
-		request.AnnounceRecords(ctx, hidden)()
+	if awaitNeighbors == nil {
+		awaitNeighbors = request.AnnounceRecords(ctx, accepted)
 	}
+	awaitNeighbors() // The announcement then outlives a crash of this node and of every candidate.
 }
 
 // checkTimeout follows the last vote of each phase. After requestTimeout a voter may have lost its vote and caught up without it.

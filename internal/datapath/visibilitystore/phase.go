@@ -33,6 +33,8 @@ type phase[Request any] struct {
 	isQuorum     func(clusterMap *clustermap.Map, group uint32, slots clustermap.SlotSet) bool
 	// awaitsAllVoters gives the other candidates a grace period after the quorum, for their clocks.
 	awaitsAllVoters bool
+	// onFirstVotes, if set, runs when every video has one vote.
+	onFirstVotes func()
 }
 
 // buildRecordRequest returns the buildRequest that sends records[index] for the video at each index.
@@ -63,9 +65,14 @@ func (phase phase[Request]) collectVotes(ctx context.Context, view peer.View) []
 			return tallies[index].isDecided || view.HasGroup(group) && phase.isQuorum(view.Map, group, acknowledged)
 		}
 	}
-	undecidedCount := len(tallies)
+	undecidedCount, unvotedCount := len(tallies), len(tallies)
 	for target, vote := range batch.Scatter(ctx, view, peer.Options{Timeout: requestTimeout}) {
 		current, group := &tallies[target.Index], phase.ids[target.Index].GetGroup()
+		if vote.Status == wire.StatusOK && current.voterSlots == 0 {
+			if unvotedCount--; unvotedCount == 0 && phase.onFirstVotes != nil {
+				phase.onFirstVotes()
+			}
+		}
 		current.addVote(view, group, target.Slot, vote, clockUnixMillis)
 		current.hasQuorum = current.hasQuorum || vote.Status == wire.StatusOK && phase.isQuorum(view.Map, group, current.voterSlots)
 		isImpossible := vote.Status != wire.StatusOK && !phase.isQuorum(view.Map, group, view.GetCandidateSlots(group)&^current.failedSlots)

@@ -36,7 +36,7 @@ type Options struct {
 	Clock   clock.Clock
 	// PublishRecords takes the hidden records that this candidate has newly accepted, and the results of this node's requests.
 	PublishRecords func(records []visibility.Record)
-	// AnnounceRecords sends hidden records to this node's neighbors, and returns the function that waits for them.
+	// AnnounceRecords sends the hidden ones of records to this node's neighbors, and returns the function that waits for them.
 	AnnounceRecords func(ctx context.Context, records []visibility.Record) (awaitNeighbors func())
 	// RequestSync starts a round of pulls soon.
 	RequestSync func()
