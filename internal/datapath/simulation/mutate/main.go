@@ -55,6 +55,7 @@ func main() {
 func listAllGuards() []guard {
 	return slices.Concat(
 		listGuards(), listStoreGuards(), listRepairGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listHeadGuards(), listIndexGuards(),
+		listVisibilityFileGuards(),
 		listIdentityGuards(), listExchangeGuards(), listResumableGuards(), listRegisterGuards(), listHidingGuards())
 }
 
