@@ -33,3 +33,54 @@ No request failed, and all 200,000 cold videos then read back exactly through th
 6. Steering lets a video's second reader find it in its holder's cache, so only 69% of the cold reads of this small library rebuilt.
 
 The first request for 255 machines found none free, and cost 75 core-hours. By the first conclusion, 126 servers and 54 generators can carry the rate.
+
+## 2,400 nodes on 126 machines
+
+Commit `0ef6af80` ran 19 nodes on each server of 6 cores, with 54 generators of 4 cores and 818,000 small videos. The cluster was held for 15 minutes, or 244 core-hours. **Each row is one run of 60 s.**
+In A to C, one machine's nodes were killed after 15 s, and another's were paused after 35 s. No read returned a wrong byte or a `404`.
+
+| Run | Reads/s | Hot p99: all; counted; worst counted window | Cold p50; p99: all; counted | The bare server's p99: best; median generator | Failed | Demotions per upload; their queue |
+| --- | --- | --- | --- | --- | --- | --- |
+| A: the standard mix | 600,000 | 754; 176; 365 ms | 238; 2,359; 1,622 ms | 86; 209 ms | 0.43%, nearly all unsent | 0.92; 94,000 to 161,000 |
+| **B: the same** | 360,000 | 125; **33; 42** | 131; 291; **231** | 53; 171 | 16 of 21.6 million | 0.87; 32,000 to 73,000 |
+| C: steered, with a viral ramp to 120,000 | 360,000 | 729; the run does not count | 119; 705 | 44; 101 | 0.5%, nearly all of one generator | 0.83; 24,000 to 32,000 |
+| D: two regions, with the third cut off for 30 s | 270,000 | 120; **36; 51** | 129; 352; **303** | 51; 70 | None | 0.96; 20,000 to 44,000 |
+
+- **The hot limit holds at 360,000 reads/s, in every counted window of B,** where a bare server's p99 was never under 53 ms. That is the first run of this size to hold it. A third of the generators' windows were left out.
+- **The cold limit and the steady state are missed in every run,** and D misses its limits of 50 and 300 ms by 1 and 3 ms. Its cold p99 was 447 and 365 ms in the windows of the cut and of the return, and 184 to 240 in the others.
+- In C, 24 generators never lost over 15% of their cores. They had no failure, and all but one had a hot p99 of 22 to 35 ms, a viral one of 20 to 33, and a cold one of 190 to 221. One generator lost up to 76%, and had nearly all failures.
+  Only 3.4% of C's reads rebuilt, and the viral video's rebuilds were not counted apart.
+- After D, all 800,000 cold videos read back exactly through the region that had been cut off, as did 5,000 that were uploaded across the cut. The mix's own uploads were read only in their first seconds.
+- `status` took 1.2 s after D, and found none of 1,154,644 videos degraded. Just after A and B, with a machine still paused, it did not answer within the 10 and 6 s that it was given.
+
+### Where the time goes
+
+The percentages are of the mean server's cores until the 90%, from `phases report`. The limit is that of `bench/floor --rate 4500` or `7500 --miss 0.2`, whose 30 nearly idle processes then serve 150 or 250 reads/s each.
+On one of these machines it took 216 µs per read at the lower rate, in one run, and 138 and 145 at the higher, against 30 to 36 on busy cores. It has no uploads or demotions, and no tunnel.
+
+| Phase | Limit; used | Half; 90%; all finished | Nodes | Network | Disk | Steal | Idle | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Upload of the library, with no delay between regions | Not measured | 32; 43; 57 s | 38% | 22% | 3% | 13% | 24% | Their threads waited 1.5 times as long for a core, with the same work |
+| A | 85; 260 cores | 60 s by schedule | 34% | 31% | 3% | 12% | 21% | The tunnels, see below |
+| B | 78; 200 cores | The same | 26% | 27% | 3% | 14% | 30% | The tenth with the most steal time lost 49% of its cores, and the worst machine 70% |
+| C | 78 or more; 167 cores | The same | 22% | 25% | 3% | 14% | 36% | The same tenth lost 49% |
+| D, of the 31 servers whose samples cover it | Not measured; 145 cores | The same | 19% | 19% | 2% | 10% | 50% | That tenth lost 34% |
+
+| Mean time of a read in B | Generator | Network | Node's queue | Peers |
+| --- | --- | --- | --- | --- |
+| Hot | 1.2 ms | 11.7 | 0.3 | 1.1 |
+| Hot, the slowest 4%, from 50 ms | 15.5 | 95.2 | 1.1 | 5.1 |
+| Cold | 2.5 | 11.6 | 0.3 | 118.9 |
+
+### What binds
+
+**The machines' tunnels bind the rate.** In A, a sampled server's tunnel thread was 85% busy, and a second process of the platform took another 0.8 cores. A hot read spent 36 ms in the network and 3 ms in its node's queue.
+Half of the generators saw a bare server's p99 of over 200 ms.
+
+**Wrong guess:** that 5,000 reads/s per server would hold, as on 42 machines. Here 4,760 did not, and the tunnel was still 80% busy at 2,860. Its cost probably grows with its peers, since each packet then travels alone; that was not measured.
+At B's load per machine, the full rate needs 210 servers and 90 generators.
+
+**The nodes take 2.6 times their floor.** At 150 reads/s, a node's CPU time hardly depends on its load: 0.083 cores in B, and 0.108 in A. A profile on 42 machines had 37% in system calls, and 18% in the goroutines of uploads, demotions and other background work.
+
+**The cold tail is about ten one-way hops among slow machines.** The median leaves 70 ms of the limit, and one round trip to a bare server had a p99 of 53 ms or more. Steering removes a round trip, and with it 12 ms of the median.
+Even the floor's own cold p99 was 165 to 196 ms there, without any network. Untried: a second resolver for a slow small rebuild before its limit, and more spare shards while many machines are slow.
