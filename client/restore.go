@@ -100,12 +100,12 @@ func (f *failover) sendBatch(ctx context.Context, path string, videos []*batchVi
 		return a.wrapError(fmt.Errorf("the response has videoCount=%d, expected %d", len(response.Videos), len(videos)))
 	}
 	for index, entry := range response.Videos {
-		switch video := videos[index]; {
-		case entry.StatusCode == http.StatusOK:
+		switch video := videos[index]; entry.StatusCode {
+		case http.StatusOK:
 			video.tag, video.err = entry.EntityTag, nil
-		case entry.StatusCode == http.StatusNoContent:
+		case http.StatusNoContent:
 			video.err = nil
-		case entry.StatusCode == http.StatusPreconditionFailed:
+		case http.StatusPreconditionFailed:
 			video.tag, video.err = entry.EntityTag, errSuperseded
 		default:
 			failure := &StatusError{Endpoint: a.endpoint.baseURL, StatusCode: entry.StatusCode, Detail: entry.Detail}

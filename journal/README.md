@@ -27,6 +27,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Blocks, and deletes that can be undone: designed, not built](blocking.md)
 - [How the register of blocks is stored and served](visibility-store.md)
 - [How reads follow a block or a retention](hidden-reads.md)
+- [Hidden videos in the client, the listings and the exports](hidden-videos-in-clients-and-exports.md)
 - [Current copies, and restores over existing files](copied-directories.md)
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)
 - [Writes that need a slow holder](slow-holders-of-writes.md)
