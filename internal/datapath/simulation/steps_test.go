@@ -37,6 +37,14 @@ func listStepwiseOperations() map[string]stepwiseOperation {
 			subject := cluster.createPromotedVideo()
 			return func() { _ = cluster.deleteVideo(cluster.getHolder(0), subject) }
 		},
+		"restore beside an expiry": func(cluster *cluster) func() {
+			subject, restorer, expirer := cluster.createDueVideo(), cluster.getSpareNode(1), cluster.getSpareNode(2)
+			return func() {
+				go cluster.tryExpiry(expirer, subject)
+				time.Sleep(crossRegionRoundTrip / 2)
+				_ = cluster.changeVisibility(restorer, subject, restoreChange)
+			}
+		},
 		"repair": func(cluster *cluster) func() {
 			createVideoOfEachKind(cluster)
 			replaced := cluster.getHolder(0)

@@ -233,3 +233,19 @@ func TestHistoryOfRestartedNodeHasBlocks(t *testing.T) {
 		}
 	})
 }
+
+// The gateways of the other cells look the videos up through a relay.
+func TestRecordsFollowTheirGroupIntoAnotherCell(t *testing.T) {
+	simulateExchange(t, func(scenario exchangeScenario) {
+		gateway := scenario.listCellNodes(scenario.donor)[0]
+		scenario.requireChange(gateway, scenario.hot, blockChange)
+		scenario.requireChange(gateway, scenario.cold, newDeleteChange(longRetention))
+		scenario.waitForMap(hasNoExchange)
+		scenario.forgetAnnouncements()
+		scenario.requireReadOutcome(scenario.hot, videoid.ErrBlocked)
+		scenario.requireReadOutcome(scenario.cold, videoid.ErrRetained)
+		scenario.requireChange(gateway, scenario.cold, restoreChange)
+		time.Sleep(deletionDelay)
+		scenario.requireReadOutcome(scenario.cold, nil)
+	})
+}

@@ -352,7 +352,7 @@ func TestLostRestoreCanBeRepeatedWithinOneRetention(t *testing.T) {
 		for _, waiting := range [][]*node{lost[1:], nil} {
 			cluster.setInterceptor(func(current step) error {
 				for _, puller := range waiting {
-					if isResponse(current, wire.PullVisibility, puller) {
+					if isResponse(current, wire.PullVisibility, puller) || isDeletionTransfer(current, waiting) {
 						return errInjected
 					}
 				}

@@ -214,6 +214,22 @@ func listHidingGuards() []guard {
 			"TestBlockHoldsWithoutAnnouncement",
 		},
 		{
+			"visibility: HolderAnswersNoDeletion", "internal/datapath/localstore/lookup.go",
+			"status := wire.GetStatus(local.checkNoTombstone(id, origin.Epoch))",
+			"status := wire.GetStatus(local.checkNoTombstone(id, origin.Epoch)); if record.IsHidden() { status = wire.StatusDeleted }",
+			"TestHiddenVideosAreRepairedDemotedAndMoved",
+		},
+		{
+			"visibility: a candidate's replica is stale if its video may be hidden", "internal/datapath/rebuild/candidate.go",
+			"if resolver.Local.MayBeHidden(request.Range.ID) {", "if false {",
+			"TestBlockHoldsWithoutAnnouncement",
+		},
+		{
+			"visibility: a relay returns the records", "internal/datapath/deletion/relay.go",
+			"records[record.ID] = record", "_ = record",
+			"TestRecordsFollowTheirGroupIntoAnotherCell",
+		},
+		{
 			"visibility: FragmentsAloneAreStale", "internal/datapath/fetch/shards.go",
 			"if !machine.shards.isVisible &&", "if false &&",
 			"TestFragmentsOfOtherHoldersAloneNeedLookup",
