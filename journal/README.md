@@ -24,7 +24,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [When a node counts without having pulled from a quorum](synced-without-a-quorum.md)
 - [Erasing deleted bytes](erasure.md)
 - [Pins replicate like tombstones](replicated-pins.md)
-- [Blocks, and deletes that can be undone: designed, not built](blocking.md)
+- [Blocks, and deletes that can be undone](blocking.md)
 - [How the register of blocks is stored and served](visibility-store.md)
 - [How reads follow a block or a retention](hidden-reads.md)
 - [Hidden videos in the client, the listings and the exports](hidden-videos-in-clients-and-exports.md)

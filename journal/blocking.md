@@ -1,7 +1,7 @@
 # Blocks, and deletes that can be undone
 
-The protocol is designed and model-checked. **The product does not have it yet**, and the last section is the plan.
-An [independent check](independent-check-of-resumable-uploads.md#the-design-of-blocking) found six assumptions that the plan must still meet.
+This entry has the protocol, its models and its checks. Two others say [how the register is stored and served](visibility-store.md), and [how reads follow it](hidden-reads.md).
+[The manual](../docs/blocking.md) has the requests.
 
 ## Problem
 
@@ -23,7 +23,7 @@ A video is **hidden** while it is blocked, or deleted with a retention. The requ
 | Consensus for the deletion, and the rule of the pins for the block | Two mechanisms. A failed unblock could also take effect after a later, acknowledged block. Not modelled |
 | **One register for both fields, changed as in CASPaxos** | Chosen. It takes two round trips like a pin, and one more fsync |
 
-Each candidate stores a promised ballot, an accepted ballot, and the accepted value: `IsBlocked`, `DeletedAt`, `RetainedUntil` and `IsExpired`. Every request has the same two phases.
+Each candidate stores a promised ballot, an accepted ballot, and the accepted value: `IsBlocked`, `DeletedAt`, `RetainedUntil`, `IsExpired`, and the ballot of the last request on each field. Every request has the same two phases.
 
 1. **Prepare.** A candidate votes if the ballot is *higher* than its promise. It fsyncs the new promise, and returns its record and its clock. The votes must be a durable set.
 2. **Accept.** The coordinator changes the value with the highest accepted ballot, and sends it even if nothing has changed. A candidate votes if the ballot is at least its promise. The votes must be a durable set.
@@ -35,14 +35,14 @@ Each candidate stores a promised ballot, an accepted ballot, and the accepted va
 | Restore | Clears both times. It reads no clock, so it succeeds until an expiry has won | `204` |
 | Expiry | Sets `IsExpired`, if the value that its own prepare returned is due | It then writes an ordinary tombstone |
 | Any of these, on an expired value | None. It completes the accept, and writes the tombstone | `410`, or `204` for a delete |
-| Purge | Today's delete. A candidate with a tombstone never votes | `204` |
+| Purge | A delete without a retention. A candidate with a tombstone never votes | `204` |
 
 Any two durable sets of nine candidates intersect (`TestRealQuorumsIntersectAsInTheModel`). So at most one request gets a ballot, and a ballot is one integer without a node's name.
 Its first value is the coordinator's clock, and a refusal returns the promise to exceed. Clocks therefore affect only the number of attempts, and *when* a deletion is due.
 
 Records merge by taking the higher promise and the higher accepted ballot. Any candidate may merge any proposed value at any time, but that is no vote.
 So a request that its coordinator has failed may still take effect, but not after a later one was acknowledged.
-**That does not hold for a request that only its client has given up**, as [the independent check](#open-faults-from-an-independent-check) showed.
+A request that only its client has given up needs [a precondition](#faults-from-an-independent-check) for that.
 
 ## Reads
 
@@ -51,16 +51,10 @@ So a request that its coordinator has failed may still take effect, but not afte
 | Every node keeps all hidden IDs | Its memory grows with the cluster's deletes times the retention. Not modelled |
 | Holders refuse a hidden video | Every read of repair, demotion and handoff needs an exception, and one `ErrDeleted` becomes a tombstone (`HolderAnswersNoDeletion`) |
 | Announce the block as a deletion | Its holders erase the video (`AnnouncementIsNoDeletion`) |
-| **Holders always send bytes, a candidate adds its record, and only the gateway refuses** | Chosen. No background protocol changes |
+| **Holders always send bytes, and only the gateway refuses** | Chosen. No background protocol changes |
 
-- A gateway has a bounded table with the highest record that it has seen of a video, from announcements, histories, responses and lookups.
-- The table keeps a video's entry while the log has its announcement.
-- A new hidden record evicts the video from the cache, cancels its fetches, removes its evidence and voids its running lookup. So a cache hit needs no new check.
-- A gateway refuses on a lookup that it sent within 4 s, and otherwise looks the video up again. So the end of a hiding needs no announcement, and takes at most 5 s.
-  A hidden video that is still requested costs each gateway one lookup per 4 s.
-- Hidden records travel in the log of deletions, keyed by ID *and ballot*. They share its cursors, gaps, markers and histories. A candidate stores those of its groups.
-- Holders of fragments have no record. A chunk for which no candidate supplied a shard or a head is therefore marked stale, and needs a lookup.
-- An isolated gateway takes the highest record of its region's candidates.
+Hidden records travel in the log of deletions, keyed by ID *and ballot*. A candidate with one marks its responses as stale, which forces a lookup.
+A gateway refuses only on a lookup that it sent within 4 s, so the end of a hiding needs no announcement.
 
 **A limit beyond those of deleted videos.** A tombstone erases the fragments, and a record does not. So a hidden video can be served from stale data if no candidate with the record answers,
 in an isolated region or after a loss beyond the fault budget.
@@ -69,12 +63,13 @@ in an isolated region or after a loss beyond the fault budget.
 
 | Package | Models | States | Guards | CPU time |
 | --- | --- | --- | --- | --- |
-| `spec/deletion/register` | 10, with up to three requests, or two and a fault | 1.8 million in all | 20 | 16 s |
-| `spec/deletion/hiding` | One request with every fault; three without disconnections | 110,911; 116,457 | 18 | 1 s |
+| `spec/deletion/register` | 16, with up to three requests, or two and a fault; one of a loss beyond the budget | 3.8 million in the 16 | 30 | 41 s |
+| `spec/deletion/hiding` | One request with every fault; three without disconnections | 84,340; 62,248 | 19 | 1 s |
 
 The times are single runs on a busy machine. [The README](../spec/README.md#blocking-and-retention) has the commands and the assumptions.
-The first register models had 16 million states. Distinct ballots for three requests, and sorting the candidates, removed nine tenths. `-large` searches them without those reductions, and three more:
-18.7 million states, and 3.9 million for three requests of `hiding` with every fault. One run of each found no violation.
+The first register models had 16 million states. Distinct ballots for three requests, and sorting the candidates, removed nine tenths.
+Three models with preconditions have only two candidates by default. With three, under `-large`, they have 10.6 million states, and one run found no violation.
+The other large models, of 18.7 and 3.9 million states, found none before the preconditions were added, and were not run again.
 
 ### Counterexamples to the first design
 
@@ -98,17 +93,69 @@ The first register models had 16 million states. Distinct ballots for three requ
 | Catch up at once after a lost record | `PullAfterLossAwaitsTimeout` | The group's version is unchanged, so a running request still counts the lost vote |
 | Continue a request after its `503` | `FailedRequestStops` | An unblock that had failed lifts a later block |
 
-### Open faults from an independent check
+### Faults from an independent check
 
-[That check](independent-check-of-resumable-uploads.md#the-design-of-blocking) found no two winners within the model, and these faults in its assumptions. **The remedies are not modelled**, and they amend the plan.
+[That check](independent-check-of-resumable-uploads.md#the-design-of-blocking) found no two winners within the model, and these faults in its assumptions.
 
-| Fault | Remedy |
+| Fault | Remedy | Modelled |
+| --- | --- | --- |
+| A request waits in a paused node's socket while its client repeats it elsewhere. It then undoes a later one | A precondition: the client sends a ballot that it has read, and the request is refused if a later one has given its field the opposite value. A request without one stays exposed | Yes |
+| A coordinator that pauses in a phase counts a vote that was lost meanwhile | Check the 4 s after the last vote of each phase, on a clock that includes suspends | Yes |
+| After a loss beyond the budget, a lost restore lets an older deletion erase the video | A round without a read quorum suspends the expiry of each deleted video of the group for one retention | Yes |
+| Of 3+3 voters, one slow region decides the median | `DeletedAt` is the latest of the regions' medians | No, simulated |
+| The `export` of release 0.6.0 records any `410` as a tombstone, and its import then purges a restored video | Leave retained videos out of the default listing, and answer their verification and confirmation with `409`. A delete between the listing and the download remains, so `delete.retention` needs this release's `export` | No |
+
+**Two of the remedies were too weak as first written.** Working them out for the model showed that before the product had them, and the model has a counterexample for each part.
+
+| First remedy | Guard that it lacked | Steps | What happened |
+| --- | --- | --- | --- |
+| Deletes and unblocks have a precondition | `RestoreHasPrecondition` | 13 | A late restore undoes an acknowledged delete, and the video is served for good. All four requests need it |
+| Refuse after a later *change* of the field | `UnchangedFieldGetsBallot` | 13 | The later request finds its own value, changes nothing, and so stops no late one. Every `204` must set the field's ballot |
+| | `SupersededFieldGetsBallot` | 18 | The same for a request that is answered `204` despite its precondition, because its own first copy may have won |
+| The client reads the ballot | `PreconditionIsAcceptedBallot` | 15 | A promise on one candidate can exceed the ballots of later requests. An accepted ballot cannot, because a durable set has promised it |
+| The node whose round had no quorum suspends expiries | `PrepareReturnsSuspension` | 16 | The survivor with the old deletion coordinates the expiry, and its own rounds had a quorum |
+| | `PullCopiesSuspension` | 17 | The second replacement gets a read quorum through the first, and forms a durable set with the survivor |
+
+So the suspension is a field of the record beside the promise, and pulls, disks and prepares carry it.
+
+## The checks
+
+They were written from the models and the interface, and the directed scenarios after reading the product, whose authors wrote none of them.
+
+**One judge for both histories.** `tools/checker/visibilityhistory` derives the states that a video may have from its clients' requests. A request may take effect at any time after its start,
+until an opposite one that began after its end is acknowledged. The history checker and the simulation's oracle both use it.
+
+| Check | What it does |
 | --- | --- |
-| A delete or an unblock waits in a paused node's socket while its client repeats it elsewhere. It then undoes a later restore or block | The Go client reads the ballot, and sends it as a precondition of both. Refuse one if the prepare returns a later change of that field, which needs a ballot per field. A request without a precondition stays exposed, and the manual must say so. Model this first |
-| The `export` of release 0.6.0 records any `410` as a tombstone, and its import then purges a restored video | Leave retained videos out of the default listing, and answer their verification and confirmation with `409`. A delete between the listing and the download remains, so `delete.retention` needs this release's `export` |
-| A coordinator that pauses in a phase counts a vote that was lost meanwhile | Check the 4 s after the last vote of each phase, on a clock that includes suspends |
-| Of 3+3 voters, one slow region decides the median | `DeletedAt` is the latest of the regions' medians |
-| After a loss beyond the budget, a lost restore lets an older deletion erase the video | A round without a read quorum suspends the group's expiries for one retention |
+| The oracle | Only a delete that no acknowledged restore has undone erases a video, and not early unless the clocks of several regions are wrong. Connected gateways follow a request within 5 s. Once faults end, every due video gets a tombstone, and all candidates have the same value |
+| `TestSeeds` | Three in seven seeds send 24 requests with retentions below 12 s. Two thirds of those have clock offsets of up to 40 s. Some requests run late, and some have a phase failed or delayed on half of the nodes. The clients have their own generator, so each seed has kept its other faults |
+| Directed scenarios | They restrict each coordinator's votes to chosen slots, such as two durable sets that share one candidate. `TestFaultAtEveryStep` also injects three faults at each of the 108 steps of a restore beside an expiry |
+| `mutate` | 50 mutants, named after the models' guards where those have one. Each failed its scenario with each of 10 seeds |
+| `coralreel check` | 4% of its requests change a video's visibility. The rules `resurrected` and `not_found` cover hidden videos, and `two_winners` is new |
+
+### Results
+
+**No check has found a fault in the product.** All but the last row are simulations.
+
+| Run | Result |
+| --- | --- |
+| The 86 default seeds with these requests, and 516 new ones | No violation |
+| The directed scenarios with 37 new seeds each | No violation |
+| 10,000 deletes on 30 nodes, half of them of cold videos. A region and two more machines are destroyed, and the region never returns (`-restored-videos 10000`, once) | Every video was refused after the loss, then restored, and read exactly under its old ID |
+| The same with 300 videos, as in CI | 136 restores were refused until the two machines were marked down after 20 s, and had succeeded 2.3 s later |
+| `TestHistoryUnderRandomFaults` on 15 processes with a retention of 20 s, twice | No violation. The first run had 525 acknowledged changes, and 286 that found their video purged |
+
+### What the checks miss
+
+- Three guards of the models have no mutant, because removing one line leaves another that has the same effect: `FailedRequestStops`, `HidingCancelsFetch` and `HidingRemovesEvidence`. That was run only for the second.
+  `HidingVoidsLookup` has none either, because it needs an overflow of the gateway's table during a lookup.
+- Some counterexamples are staged only up to their first wrong step, such as a counted vote or a missing record, and not up to two winners: the quorums of both phases, `PurgeCountsOnlySynced`, `PullCopiesPromise`,
+  `VoteChecksGroupVersion`, both timeouts, and the gateway's table, log and history.
+- In random runs, a read during a disconnection or within 5 s of one may show any earlier state. Only directed scenarios, and the reads after the loss of a region, require more.
+- The oracle does not decode the value files. It checks a record's durability through reads after the loss of a region plus two machines, and after a restart of the survivors.
+
+Five of the first 48 mutants passed their scenario. One was wrong itself, and one had a second line of defense. The others showed that the scenario did not stage what it claimed:
+a refused accept was still in flight when its fault ended, the order of two refusals decided a ballot, and a gateway did not serve the record that it had wrongly replaced, probably because a pull repeated the announcement.
 
 ## Deletes during a region's outage
 
@@ -120,7 +167,7 @@ These figures are calculated, for independent failures:
 
 | Holders of tombstones per region | Refused at 1% down | At 2% | Write quorum | Read quorum | Writes after a region plus two machines |
 | --- | --- | --- | --- | --- | --- |
-| 3, today | 5.9% | 11.4% | Any durable set | 4 | Only if neither is a candidate |
+| 3, as built | 5.9% | 11.4% | Any durable set | 4 | Only if neither is a candidate |
 | 4 | 0.12% | 0.47% | 3 in each of two regions | 2 in each of two regions | Unless both are holders in one region |
 | 5 | 0.002% | 0.016% | The same | 3 in each of two regions | Always |
 
@@ -132,47 +179,3 @@ It would take:
 - A third more tombstones and pulls.
 
 That changes the catching up of every group, so it needs a model and a release of its own. It is not built.
-
-## Plan
-
-Paths are under `internal/`. Step 0 takes ten minutes, and both parts then proceed independently.
-
-### 0. Shared types
-
-- `core/visibility`: `Value`, `Record{PromisedBallot, AcceptedBallot, Value}`, `MergeRecords`, `ApplyOperation`, `CanPromise`, `CanAccept`, and a versioned encoding with the whole ID.
-  `Value.GetError` returns `videoid.ErrBlocked` (`451`) or `videoid.ErrRetained` (`410`, which takes precedence). **Neither wraps `ErrDeleted`, and neither is a `wire.Status`.**
-- `transport/wire`: the methods `PrepareVisibility`, `AcceptVisibility` and `PullVisibility`, all batched. Append an encoded list of records to `Announcement` and to the response of `PullDeletions`,
-  an accepted record to `TombstoneAnswer` and beside each `Freshness`, and a digest to `Summary`. An absent record costs one byte.
-- The interface between the parts: `GetRecord(id)`, `MergeAnnounced(records)`, and a callback `OnHidden(records)` for each newly stored hidden record.
-
-### A. The register and the API
-
-| File | Work |
-| --- | --- |
-| `datapath/visibility/{store,persist}.go` | A table by group, without eviction, saved like `pinstore/persist.go` in three values on every volume. Share that code. A full table refuses prepares for new videos with `503`, and never refuses a merge. Remove a record once every candidate has its tombstone |
-| `datapath/visibility/vote.go` | Vote only after the fsync, `AcknowledgeWrites` and the check for a tombstone, in a group that is ready and synced. After a start or a lost value, also require a round that began 5 s later, which exceeds a request's timeout |
-| `datapath/visibility/change.go` | Both phases on `quorumStep`, moved from `pinstore` to `transport/peer`, with `AreReplicasDurable`. Retry a refused ballot with jitter, within 4 s. Check the request's context between the phases, and its timeout after the last vote of each. Announce as `storeTombstone` does |
-| `datapath/visibility/expiry.go` | Each second, the first responsive candidate expires its due records in batches, and the others follow 10 s apart. A deletion is due once clocks in two regions say so. `DeletedAt` is the latest of the regions' median clocks |
-| `datapath/visibility/pull.go`, `repair/{sync,handoff}.go` | Pull beside `pullPins`, with the promises. A failed pull removes its source from the quorum. A previous holder keeps its records until the new one is synced |
-| `datapath/deletion/deleter.go` | From format version 4, count only synced candidates. Refused uploads keep calling it directly |
-| `api/gateway`, `control/settings` | `PUT` and `DELETE` of `/block`, `POST` of `/restore`, `?purge=true`, and `delete.retention`. The delete token permits all. S3 videos always purge. Refuse the requests and the setting until `AllowsFormat(4)`, but handle the messages under any map. Audit lines, metrics and OpenAPI |
-| `api/admin`, `client`, `cmd/coralreel` | `GET /v1/videos?state=blocked` and `?deleted_since=`, merged from a read quorum's tables. `block`, `unblock`, `restore -` and `delete --purge` |
-
-### B. The read path and the checks
-
-| File | Work |
-| --- | --- |
-| `datapath/deletion/{log,feed,history,confirm}.go` | Entries of ID and ballot. `IsDeleted` and `Store` see only tombstones. Merge announced records on candidates, also those of the history and of the log when the node gains a candidate slot |
-| `datapath/freshness` | The gateway's table, and the four effects of a new hidden record. `RecordLookup` refuses evidence below a hidden ballot that was known at the sending or since |
-| `datapath/deletion/{quorum,lookup,relay}.go`, `localstore/lookup.go` | Merge the answers' records. Unlike a tombstone, a hidden record does not end a lookup before its quorum |
-| `localstore/{read,loopread,heads}.go`, `datapath/{fetch,rebuild,read}` | Attach the record, and pass it on through resolvers. Mark a chunk without a candidate as stale. Refuse before the fetch and before the heat, also for manifests, private URLs and started views |
-| `archive` | An export needs the bytes of blocked videos, so give the admin listener a read that ignores the record, for the admin token only. An import writes the block before the video. A retained video is no tombstone in an export |
-
-**Simulation.** Add the requests to the clients of `TestSeeds`, with a retention of seconds and clock offsets beyond it. The oracle keeps checking a hidden video's durability, and gets three rules:
-no tombstone follows an acknowledged restore without a later delete; reads follow the last acknowledged request after 5 s; and every due video gets a tombstone once faults end.
-Add a directed scenario for each row of the two tables of counterexamples, and one that restores 10,000 videos after the loss of a region plus two machines.
-
-**Mutation guards.** `simulation/mutate/visibilityguards.go` gets one for each guard of both models, under the same name.
-
-**History checker.** `tools/checker` records the four requests. `resurrected` also covers hidden videos, and `not_found` a `451` or `410` more than 5 s after the request that ended the hiding.
-A request that got `503` permits both values until the next acknowledged one on its field. One without an answer and without a precondition permits both for good. The new rule `two_winners` is a `410` from a restore, or a lost video, after an acknowledged restore without a later delete.
