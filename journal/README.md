@@ -31,6 +31,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Current copies, and restores over existing files](copied-directories.md)
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)
 - [Writes that need a slow holder](slow-holders-of-writes.md)
+- [Demotion with two failed machines, at full size](demotion-with-two-faults.md)
 - [One format version, raised by the operator](format-version.md)
 - [A minimum format version](minimum-format-version.md)
 - [What a tombstone costs](tombstone-size.md)

@@ -57,6 +57,13 @@ func (chosen destination) needsSlowTarget() bool {
 	return slow != 0 && !chosen.isDurable(chosen.targets&^slow)
 }
 
+// canHoldStripe reports whether the group's responsive holders that are not stalled suffice for a durable stripe.
+func (chosen destination) canHoldStripe() bool {
+	slots := chosen.view.GetAllSlots(chosen.group)
+	usable := chosen.view.GetResponsiveSlots(chosen.group, slots) &^ chosen.view.GetStalledSlots(chosen.group, slots)
+	return usable == slots || chosen.view.IsStripeDurable(chosen.group, usable)
+}
+
 // pingTargets returns those of slots whose holders do not answer, or none if the other targets suffice.
 func (chosen destination) pingTargets(ctx context.Context, slots clustermap.SlotSet) (failures peer.Failures) {
 	answered := chosen.targets &^ slots

@@ -22,6 +22,9 @@ const (
 	// maxSlowSampleCount samples may be rejected for their slow targets. With a fifth of the nodes slow, 1.5% of the uploads
 	// then still wait for one.
 	maxSlowSampleCount = 4
+	// maxUndemotableSampleCount samples may be rejected because their groups cannot hold a stripe at present. Two absent
+	// machines are in a third of a cell's groups. The limit keeps a few groups from getting all uploads in a larger outage.
+	maxUndemotableSampleCount = 8
 	// fullNodeRetention is how long uploads avoid a node that had no room.
 	fullNodeRetention = 30 * time.Second
 )
@@ -89,13 +92,15 @@ func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.F
 
 // sampleGroup returns a group that is usable without the nodes of avoided and those that were full within maxFullAge,
 // or else the last group sampled. A group with a backlog of aborts is not usable. One that release 0.6.0 gave to a joining
-// node is the last choice, because that node counts as a failed machine. One that needs a slow target is sampled again.
+// node is the last choice, because that node counts as a failed machine. One that needs a slow target, or that could
+// not demote the video, is sampled again.
 func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.Failures) (sampled destination) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
 	view := sampler.network.GetView()
 	gateway, hasAbortBacklog := view.Self, false
 	var fallback destination
+	undemotableCount := 0
 	for sampleCount := 0; sampled.targets == 0 && sampleCount < maxSampleCount; sampleCount++ {
 		if sampleCount == cellSampleCount {
 			gateway = clustermap.NoNode
@@ -112,7 +117,11 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 			fallback = sampled
 			sampled.targets = 0
 		}
-		if sampled.targets != 0 && sampleCount < maxSlowSampleCount && sampled.needsSlowTarget() {
+		if sampled.targets != 0 && sampleCount < maxUndemotableSampleCount && !sampled.canHoldStripe() {
+			sampled.targets = 0
+			undemotableCount++
+		}
+		if sampled.targets != 0 && sampleCount-undemotableCount < maxSlowSampleCount && sampled.needsSlowTarget() {
 			sampled.targets = 0
 		}
 	}
