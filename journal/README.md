@@ -203,6 +203,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [What the fixes since 0.5.0 cost](cost-of-fixes-since-0.5.0.md)
 - [Release 0.6.0 at full size: where the time goes](full-size-0.6.0.md)
 - [The tail on 42 machines](tail-on-machines.md)
+- [The slowest 1% of small uploads](uploads-between-cells.md)
+- [Fewer messages between nodes](fewer-messages.md)
 - [The main job at full size, with slow machines avoided](full-size-0.7.0.md)
 
 ## Bugs

@@ -63,5 +63,5 @@ The limit is that of `bench/floor` on busy cores. These nodes serve 256 reads/s 
 1. **The hot tail is now on the clients' side.** Generators of one region read from the same nodes, and their p99 ranged from 24 to 131 ms, roughly with their own steal time. A slow hot read spent under a tenth of its time in nodes.
    One generator was slow in several runs with little steal time, and lagged; the reason is unknown.
 2. **The nodes' choices cut cold p99 by 21 to 74 ms,** to about 235 on unaffected generators. The median is 141 ms, so a limit of 200 leaves 60 ms for four or five hops, and here one hop has a p99 of about 25.
-3. **Uploads' p99 rose by 70 to 110 ms in all three pairs,** with the same median. The cause is not known. The choice of a forwarder changed between the builds, so it is the first suspect.
+3. **Uploads' p99 rose by 70 to 110 ms in all three pairs,** with the same median. The choice of a forwarder changed between the builds, but [the probable cause](uploads-between-cells.md) is the share of uploads that had to dial.
 4. A run that counts needs generators with less load each, and more of them than it uses, so that those on busy hosts can be left idle. At 8,300 reads/s, a generator's tunnel alone takes half a core.

@@ -8,7 +8,7 @@ import (
 func TestStarvationBeginsAtSecondLateTimerAndIsReportedOnce(t *testing.T) {
 	var state Starvation
 	for _, timer := range []struct {
-		nowMillis, latenessMillis time.Duration
+		nowMillis, latenessMillis int
 		expectsOnset              bool
 	}{
 		{1000, 200, false}, // One stall.
@@ -21,7 +21,8 @@ func TestStarvationBeginsAtSecondLateTimerAndIsReportedOnce(t *testing.T) {
 		{8000, 20, false},
 		{8500, 400, true}, // It was due soon after the previous one.
 	} {
-		if isOnset := state.RecordTimer(timer.nowMillis*time.Millisecond, timer.latenessMillis*time.Millisecond); isOnset != timer.expectsOnset {
+		now, lateness := time.Duration(timer.nowMillis)*time.Millisecond, time.Duration(timer.latenessMillis)*time.Millisecond
+		if isOnset := state.RecordTimer(now, lateness); isOnset != timer.expectsOnset {
 			t.Errorf("%+v: isOnset=%t", timer, isOnset)
 		}
 	}
