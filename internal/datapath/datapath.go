@@ -292,9 +292,6 @@ func (node *Node) handlePing(loop *eventloop.Loop, served *peer.Served[wire.Ping
 	if served.Request.RequestsSync {
 		node.repairer.RequestSync()
 	}
-	if served.Request.IsStarved {
-		node.Network.RecordStarvation(served.Origin.Name)
-	}
 	if served.Request.ChecksDisks {
 		response.DiskStatus = wire.GetStatus(cmp.Or(node.Local.CheckWritable(), node.Network.GetView().CheckIdentity()))
 	}

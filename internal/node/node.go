@@ -146,11 +146,6 @@ func (process *process) run(ctx context.Context) (err error) {
 		GetFormatVersion: func() clustermap.FormatVersion { return process.agent.GetMap().FormatVersion },
 		Handler:          process.handleRPC, OnRecovery: func(peer string) { process.dataPath.Load().HandleRecovery(peer) },
 		OnRefusal: process.agent.HandleRefusal, UnfencedMethods: protocol.ListUnfencedMethods(),
-		OnStarvation: func() {
-			if dataPath := process.dataPath.Load(); dataPath != nil {
-				dataPath.Network.AnnounceStarvation()
-			}
-		},
 		Logger: process.logger, Registerer: process.metrics,
 	})
 	if err != nil {

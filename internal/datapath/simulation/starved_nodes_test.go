@@ -93,35 +93,6 @@ func TestColdReadsMeetTheirLimitWithStarvedNodes(t *testing.T) {
 	})
 }
 
-func TestRotationSkipsResolverThatAnnouncesStarvationUnlessAllDo(t *testing.T) {
-	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cluster.waitUntilReady()
-		members, ownerView := cluster.listRegionNodes(0), cluster.getProcess(cluster.getHolder(0)).dataPath.Network.GetView()
-		// requireResolvers covers every period of the rotation within the second of an announcement.
-		requireResolvers := func(starved, expected []*node) {
-			t.Helper()
-			for _, member := range starved {
-				network := cluster.getProcess(member).dataPath.Network
-				network.GetView().RecordLatency(cluster.listRegionNodes(1)[0].index, 0, crossRegionRoundTrip) // It has been a resolver.
-				network.AnnounceStarvation()
-			}
-			isSelected := map[clustermap.NodeIndex]bool{}
-			for range 90 {
-				time.Sleep(10 * time.Millisecond)
-				isSelected[ownerView.SelectRotatingResolver(0)] = true
-			}
-			if actual := cluster.selectNodes(func(member *node) bool { return isSelected[member.index] }); !slices.Equal(actual, expected) {
-				t.Errorf("starved=%v: resolvers=%v, expected %v", listNames(starved...), listNames(actual...), listNames(expected...))
-			}
-			time.Sleep(200 * time.Millisecond)
-		}
-		requireResolvers(members[:3], members[3:])
-		requireResolvers(nil, members)
-		requireResolvers(members, members)
-	})
-}
-
 // A third of the groups have two slow targets, of which an upload needs one.
 func TestUploadsAvoidGroupsThatNeedASlowTarget(t *testing.T) {
 	t.Parallel()

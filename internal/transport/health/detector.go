@@ -1,6 +1,6 @@
 // Package health judges peers from their responses, without I/O: whether a peer answers at all
-// (detector.go), how long answers usually take (latency.go), whether one peer is stalled (record.go), when
-// a call expires (timeout.go), and whether this process lacks a core (starvation.go).
+// (detector.go), how long answers usually take (latency.go), whether one peer is stalled (record.go), and when
+// a call expires (timeout.go).
 //
 // Invariant: these judgments affect cost only. No durability decision depends on them.
 package health

@@ -5,7 +5,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/health"
-	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	acceptedRebuildDelay = 70 * time.Millisecond
 	// resolverHalfLife is long, because a skipped resolver yields no samples, and each new trial delays a period's reads.
 	resolverHalfLife = 8 * time.Second
-	// starvationNoticePeriod is twice the time in which a cell's own samples find a starved node.
-	starvationNoticePeriod = time.Second
 )
 
 // RecordRebuild takes a batched rebuild of a video of group that node has answered after duration, or has refused.
@@ -28,26 +25,6 @@ func (view View) RecordRebuild(node clustermap.NodeIndex, group uint32, duration
 		delay = LagTimeout
 	}
 	view.getPeer(node).resolver.RecordLatency(delay, view.readClock())
-}
-
-// AnnounceStarvation asks the nodes that may name this one as a resolver to skip its next periods. It does not block.
-func (network *Network) AnnounceStarvation() {
-	view := network.GetView()
-	if !view.isReadingAcrossRegions() {
-		return
-	}
-	network.RecordStarvation(view.Nodes[view.Self].Name)
-	for _, node := range view.GetCellPeers(view.Region) {
-		Notify(view, node, wire.Ping, &wire.PingRequest{IsStarved: true}, Options{Timeout: pingTimeout})
-	}
-}
-
-// RecordStarvation takes the announcement of the named node.
-func (network *Network) RecordStarvation(name string) {
-	view := network.GetView()
-	if node, isNode := view.FindNode(name); isNode {
-		view.getPeer(node).starvedUntil.Store(int64(view.readClock() + starvationNoticePeriod))
-	}
 }
 
 // isGoodResolver is stricter than IsSlow, because a rebuild waits for its resolver several times, and any node can replace it.
@@ -62,18 +39,10 @@ func (view View) SelectRotatingResolver(group uint32) clustermap.NodeIndex {
 	cell := view.Groups[group].Cell
 	wallTime := time.Now()
 	period, now := int(wallTime.UnixNano()/int64(rotationPeriod)), wallTime.Sub(view.network.startedAt)
-	starvedChoice := clustermap.NoNode
 	for offset := range view.GetCellNodes(cell, view.Region) {
-		switch node := view.SelectCellNode(cell, view.Region, period+offset); {
-		case !view.isGoodResolver(node, now):
-		case now >= time.Duration(view.getPeer(node).starvedUntil.Load()):
+		if node := view.SelectCellNode(cell, view.Region, period+offset); view.isGoodResolver(node, now) {
 			return node
-		case starvedChoice == clustermap.NoNode:
-			starvedChoice = node
 		}
-	}
-	if starvedChoice != clustermap.NoNode { // A whole cell that lacks cores needs its batches most.
-		return starvedChoice
 	}
 	return view.Self
 }

@@ -64,8 +64,6 @@ type peerState struct {
 	name        string
 	// source times the calls that the peer answers by itself, and resolver its batched rebuilds.
 	source, resolver *latency.Source
-	// starvedUntil is the time.Duration since Network.startedAt until which the rotation skips the peer at its own request.
-	starvedUntil atomic.Int64
 }
 
 // NewNetwork returns the network of node self. Calls that it makes to itself end with ctx.

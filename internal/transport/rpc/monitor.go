@@ -58,7 +58,6 @@ func (monitor *monitor) addPeer(added *peer) {
 }
 
 func (monitor *monitor) run(ctx context.Context, transport *Transport) {
-	var starvation health.Starvation
 	for previous := transport.readClock(); ; {
 		monitor.scheduleCheck(roundUp(previous+1, sweepInterval))
 		deadline, ok := monitor.alarm.wait(ctx)
@@ -69,9 +68,6 @@ func (monitor *monitor) run(ctx context.Context, transport *Transport) {
 		transport.expiry.recordMonitorRun(now)
 		if lateness := now - deadline; lateness > timerSlack {
 			monitor.pauseTotal.Add(int64(lateness))
-			if starvation.RecordTimer(now, lateness) {
-				transport.options.OnStarvation()
-			}
 		}
 		if halvingCount := now/queueDelayHalfLife - previous/queueDelayHalfLife; halvingCount > 0 {
 			monitor.localQueueDelay.Store(monitor.localQueueDelay.Load() >> halvingCount)

@@ -232,8 +232,6 @@ type Options struct {
 	OnRecovery func(peer string)
 	// OnRefusal runs when a call fails with ErrRefused, and must not block.
 	OnRefusal func(peer string)
-	// OnStarvation runs when this process has begun to lack a core, and must not block. See health.Starvation.
-	OnStarvation func()
 	// UnfencedMethods are served to any process of the cluster, whether or not it answers at its address.
 	UnfencedMethods []uint8
 	// MaxCallerSilence, if positive, is the time without a request after which a caller's address is verified again.

@@ -105,9 +105,6 @@ func applyDefaults(options Options) Options {
 	if options.OnRecovery == nil {
 		options.OnRecovery = func(string) {}
 	}
-	if options.OnStarvation == nil {
-		options.OnStarvation = func() {}
-	}
 	if options.OnRefusal == nil {
 		options.OnRefusal = func(string) {}
 	}

@@ -38,7 +38,6 @@ type Empty struct{ Reserved uint8 }
 type PingRequest struct {
 	RequestsSync bool // The sender could not reach the peer for a while, so the peer may have missed writes.
 	ChecksDisks  bool // Asks for PingResponse.DiskStatus.
-	IsStarved    bool // The sender has begun to lack a core. Release 0.6.0 ignores it.
 }
 
 // PingResponse answers Ping.

@@ -2520,11 +2520,10 @@ func (z *PinRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z PingRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.RequestsSync)
 	o = msgp.AppendBool(o, z.ChecksDisks)
-	o = msgp.AppendBool(o, z.IsStarved)
 	return
 }
 
@@ -2553,14 +2552,6 @@ func (z *PingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsStarved, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsStarved")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2575,7 +2566,7 @@ func (z *PingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PingRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
