@@ -72,7 +72,7 @@ They also dropped the video from the schedule, which restarted its timers. Now o
 ## Messages between nodes
 
 The target was 1.2 per read among 240 nodes, from 1.65. **It is not met.** A resolver there has about ten rebuilds per period, below the 24 from which its local holders got one message instead of two. With a limit of three,
-one census counted 0.20 `ReadShards` per read instead of 0.24, and 1.62 messages in all. Its host was so busy that 7% of the reads failed, so it is only an indication. That limit was [undone](#slow-disks), and the table is from that census.
+one census counted 0.20 `ReadShards` per read instead of 0.24, and 1.62 messages in all. Its host was so busy that 7% of the reads failed, so it is only an indication. That limit was [undone](#slow-disks), and the table is from that census. [Later changes](fewer-messages.md) reached 1.31.
 
 | Remaining, per read | Messages | What would remove them |
 | --- | --- | --- |
@@ -120,6 +120,6 @@ The cost is equal within the noise. The host withheld more from 0.6.0 in two of 
 
 ## What remains
 
-- A newly starved resolver keeps its periods for about half a second. It could tell its callers at its first late timer.
+- A newly starved resolver keeps its periods for about half a second. Telling its callers at its first late timers [gained too little](fewer-messages.md#a-starved-resolver-that-tells-its-cell).
 - A hot miss that waits for a slow holder still sends an interim response. Without one the client would blame a healthy gateway, which hedges that holder itself after about 15 ms.
 - Real-size videos have not been run with this fault.

@@ -38,4 +38,13 @@ Each of the two builds had its own cluster, and so its own weights. That would e
 | Store the video in the gateway's own cell while the dial runs | Not built. A quiet gateway would never follow the weights |
 | Let the first ping count as the check | Not built. It saves one round trip of three |
 
-Nodes on loopback addresses do not connect ahead, so only separate machines can show the gain.
+## Result: the gain is not shown
+
+Nodes on loopback addresses do not connect ahead, so only separate machines can show it, and no such run has alternated the two builds.
+One run of `0ef6af80` on 2,400 nodes had an upload p99 of 467 to 533 ms, at a median of 217. One machine's network was saturated throughout.
+
+| Latency, ms | Under 240 | 240 to 320 | 320 to 380 | 380 to 420 | 420 to 500 | Above |
+| --- | --- | --- | --- | --- | --- | --- |
+| Share of 49,900 uploads | 76.6% | 16.6% | 3.5% | 1.0% | 1.1% | 1.3% |
+
+That tail falls almost steadily, without the gap before 420 ms. It is so heavy that it could hide a second mode of half the former size.
