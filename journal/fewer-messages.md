@@ -59,4 +59,4 @@ A flag on its shard reads would need no message, but would arrive after the peri
 | 2 | 160; 156 | 303; 287 | 376; 351 | 125; 126 |
 | 3, with the host busy during the second run | 154; 270 | 279; 410 | 294; 865 | 122; 182 |
 
-**It was removed.** Its results lie within the range of the runs without it, whose p99 is already that of healthy nodes.
+**It was removed.** In the two undisturbed pairs its latencies lie within the range of the runs without it, whose p99 is already that of healthy nodes.
