@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -183,9 +184,21 @@ func (service *Service) ServeStep(request *wire.ResumableRequest) *wire.Resumabl
 		response.ErrorStatus, response.ErrorDetail = http.StatusServiceUnavailable, err.Error()
 		if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
 			response.ErrorStatus = refused.status
+		} else if isDiskError(err) {
+			service.options.Logger.Warn("a disk has failed a step of a resumable upload", "upload", GetLabel(request.Key), "error", err)
+			response.ErrorDetail = diskErrorDetail
 		}
 	}
 	return response
+}
+
+// diskErrorDetail replaces the text of an error that has a path of the node, because a viewer's browser may be the client.
+const diskErrorDetail = "a disk of the upload's node has failed a file operation, which that node's log names: retry later"
+
+func isDiskError(err error) bool {
+	_, isFileError := errors.AsType[*fileError](err)
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return isFileError || isPathError
 }
 
 func (service *Service) serveStep(request *wire.ResumableRequest, response *wire.ResumableResponse) error {

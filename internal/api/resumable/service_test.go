@@ -2,12 +2,16 @@ package resumable
 
 import (
 	"encoding/base64"
+	"io/fs"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/coralreel/coralreel/internal/api/resumable/resumabletest"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -213,5 +217,30 @@ func TestCallbackSignature(t *testing.T) {
 	header := signCallback([]string{"other", string(key)}, "msg_p5jXN8AQM9LWM0D4loKWxJek", time.Unix(1614265330, 0), []byte(`{"test": 2432232314}`))
 	if signatures := strings.Fields(header.Get("Webhook-Signature")); len(signatures) != 2 || signatures[1] != "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=" {
 		t.Errorf("header=%v", header)
+	}
+}
+
+func TestNoResponseHasAPathOfTheNode(t *testing.T) {
+	const volumePath = "/mnt/private"
+	hasFailed := true
+	for failingIndex := int64(1); hasFailed; failingIndex++ {
+		runHarness(t, func(h *harness) {
+			var operationCount atomic.Int64
+			h.disk.Inject = func(operation errorfs.Op) error {
+				if operationCount.Add(1) < failingIndex {
+					return nil
+				}
+				return &fs.PathError{Op: "write", Path: volumePath + operation.Path, Err: syscall.EIO}
+			}
+			h.start()
+			size := int64(len(h.content))
+			responses := []*wire.ResumableResponse{h.create(), h.patch(0, 1), h.patch(1, size), h.inspect(), h.terminate()}
+			for index, response := range responses {
+				if strings.Contains(response.ErrorDetail, volumePath) {
+					h.Errorf("failingIndex=%d stepIndex=%d: detail=%q", failingIndex, index, response.ErrorDetail)
+				}
+			}
+			hasFailed = operationCount.Load() >= failingIndex
+		})
 	}
 }
