@@ -20,11 +20,17 @@ const (
 type GatewayMeter struct {
 	// baseCounts has each node's count at the start of the sample, or at its first report if that came later.
 	baseCounts map[clustermap.NodeIndex]int64
+	// cellCount and groupCount are those of the map during the sample.
+	cellCount, groupCount int
 }
 
 // FollowUploads takes each node's count of uploads since its start. It returns the next map, with the measured
 // GatewayWeights, or current and false if current predicts the counts.
 func (meter *GatewayMeter) FollowUploads(current *clustermap.Map, uploadCounts map[clustermap.NodeIndex]int64) (*clustermap.Map, bool) {
+	// A sample from before a cell was added, or got its groups, would give its gateways too low a weight. They would keep all their uploads.
+	if meter.cellCount != current.GetCellCount() || meter.groupCount != len(current.Groups) {
+		*meter = GatewayMeter{baseCounts: map[clustermap.NodeIndex]int64{}, cellCount: current.GetCellCount(), groupCount: len(current.Groups)}
+	}
 	cellCounts, totalCount := meter.sumByCell(current, uploadCounts)
 	hasDeviation := false
 	for cell, share := range current.GetGatewayShares() {
@@ -45,9 +51,6 @@ func (meter *GatewayMeter) FollowUploads(current *clustermap.Map, uploadCounts m
 }
 
 func (meter *GatewayMeter) sumByCell(current *clustermap.Map, uploadCounts map[clustermap.NodeIndex]int64) (cellCounts []uint32, totalCount float64) {
-	if meter.baseCounts == nil {
-		meter.baseCounts = map[clustermap.NodeIndex]int64{}
-	}
 	cellCounts = make([]uint32, current.GetCellCount())
 	for index := range clustermap.NodeIndex(len(current.Nodes)) {
 		count, isReported := uploadCounts[index]

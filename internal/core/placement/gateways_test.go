@@ -36,3 +36,36 @@ func TestUploadsThroughOneGatewayFillEveryCell(t *testing.T) {
 		}
 	}
 }
+
+// A cell without a gateway weight keeps all its own uploads, and gets its share of the others' too.
+func TestUploadsBeforeACellFormsDoNotSetItsGatewayWeight(t *testing.T) {
+	const uploadsPerNode = 40
+	f := fleet{9, 48, 1, false}
+	current, uploadCounts := f.createMap(t), map[clustermap.NodeIndex]int64{}
+	var meter GatewayMeter
+	addUploads := func(count int64) (hasChanged bool) {
+		for index, node := range current.Nodes {
+			if !node.IsJoining {
+				uploadCounts[clustermap.NodeIndex(index)] += count
+			}
+		}
+		current, hasChanged = meter.FollowUploads(current, uploadCounts)
+		return hasChanged
+	}
+	addUploads(0)
+	addUploads(uploadsPerNode)
+	current = planCheckedChange(t, current, Change{Add: f.buildAllRegions(f.nodeCount, 16), Grow: true}).Map
+	if addUploads(0) {
+		t.Errorf("gatewayWeights=%v without an upload since the addition", current.GatewayWeights)
+	}
+	if !addUploads(uploadsPerNode) {
+		t.Error("the cell whose nodes have not started keeps its gateway weight")
+	}
+	addUploads(uploadsPerNode)
+	current = planCheckedChange(t, current, describeJoins(current)).Map
+	addUploads(0)
+	addUploads(2)
+	if shares := current.GetGatewayShares(); !slices.Equal(shares, []float64{0.25, 0.25, 0.25, 0.25}) {
+		t.Errorf("gatewayShares=%.3f, expected equal ones", shares)
+	}
+}
