@@ -37,7 +37,8 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 	if err != nil {
 		return fmt.Errorf("fetch the newest cluster map: %w", err)
 	}
-	// A failed volume or a down node hands nothing off, so it may have records of any group of its cell. A silent node may have such a volume.
+	// A failed volume or a down node hands nothing off, so it may have records of any group of its cell, and of any that an exchange
+	// has taken out of it. A silent node may have such a volume.
 	isRemoved, isCellAffected := map[clustermap.NodeIndex]bool{}, map[int]bool{}
 	for _, name := range names {
 		index, isKnown := view.FindNode(name)
@@ -50,7 +51,8 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 		}
 	}
 	groups := slices.DeleteFunc(listGroups(view.Map), func(group uint32) bool {
-		return !isCellAffected[view.Groups[group].Cell] &&
+		mayHaveOldRecords := isCellAffected[view.Groups[group].Cell] || len(isCellAffected) > 0 && view.Groups[group].WasExchanged
+		return !mayHaveOldRecords &&
 			!slices.ContainsFunc(view.Groups[group].Slots, func(slot clustermap.Slot) bool { return isRemoved[slot.Node] || isRemoved[slot.Previous] })
 	})
 	if err := checkRemainingRecords(view.Map, reports, groups, assessGroups(ctx, view, reports, groups, isRemoved)); err != nil {

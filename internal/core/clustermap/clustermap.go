@@ -146,6 +146,8 @@ type Group struct {
 	Version Epoch
 	// UnmovedSlots has slots whose Node is the same since Created, although another one has changed.
 	UnmovedSlots SlotSet
+	// WasExchanged is set once an exchange has let the slots move. A node of any cell that has been down since may then have records.
+	WasExchanged bool
 	// Slots is indexed by region*width+position. Successive maps share the
 	// backing array of an unchanged group.
 	Slots []Slot

@@ -221,8 +221,8 @@ func readIndexes[T NodeIndex | uint32](d *decoder) (indexes []T) {
 
 func (d *decoder) readGroup(group *Group) {
 	group.Cell = d.readInt(math.MaxInt32)
-	weight := d.readUint(math.MaxUint32 | unmovedSlotsBit)
-	group.UploadWeight, group.UnmovedSlots = uint32(weight), 0
+	weight := d.readUint(math.MaxUint32 | unmovedSlotsBit | exchangedBit)
+	group.UploadWeight, group.UnmovedSlots, group.WasExchanged = uint32(weight), 0, weight&exchangedBit != 0
 	if weight&unmovedSlotsBit != 0 {
 		group.UnmovedSlots = SlotSet(d.readUint(math.MaxUint64))
 	}

@@ -21,8 +21,8 @@ import (
 //	             state | ResumesDraining<<2 | IsJoining<<3 | hasDiskID<<4 | hasDiskEpoch<<5 | GrowsOnJoin<<6, address,
 //	             external address, URL, admin URL, then the disk ID if hasDiskID, and its epoch if hasDiskEpoch
 //	controllers  list of: name, region, address, external address, peer URL
-//	groups       list of: cell, upload weight | hasUnmovedSlots<<32, those if it has any, created,
-//	             version, SlotSet of the slots that differ from the base, and for each of those
+//	groups       list of: cell, upload weight | hasUnmovedSlots<<32 | WasExchanged<<33, the unmoved slots if it has any,
+//	             created, version, SlotSet of the slots that differ from the base, and for each of those
 //	             node<<1 | isMoving, then the previous node if isMoving.
 //	             A new group lists all its slots, which gives its width
 //	gateways     only if this list or a later one has elements: list of: weight
@@ -40,6 +40,7 @@ const (
 	checksumBytes = 4
 
 	unmovedSlotsBit = 1 << 32
+	exchangedBit    = 1 << 33
 
 	resumesDrainingBit NodeState = 1 << 2
 	joiningBit         NodeState = 1 << 3
@@ -100,7 +101,7 @@ func encodeMap(magic string, base, target *Map) []byte {
 func isEqual[T comparable](a, b T) bool { return a == b }
 
 func isGroupEqual(a, b Group) bool {
-	return a.Cell == b.Cell && a.UploadWeight == b.UploadWeight && a.Created == b.Created &&
+	return a.Cell == b.Cell && a.UploadWeight == b.UploadWeight && a.Created == b.Created && a.WasExchanged == b.WasExchanged &&
 		a.Version == b.Version && a.UnmovedSlots == b.UnmovedSlots && slices.Equal(a.Slots, b.Slots)
 }
 
@@ -191,10 +192,14 @@ func writeIndexes[T NodeIndex | uint32](e *encoder, indexes []T) {
 
 func (e *encoder) writeGroup(base, group Group) {
 	e.writeInts(group.Cell)
+	weight := uint64(group.UploadWeight)
+	if group.WasExchanged {
+		weight |= exchangedBit
+	}
 	if group.UnmovedSlots == 0 {
-		e.writeUint(uint64(group.UploadWeight))
+		e.writeUint(weight)
 	} else {
-		e.writeUint(uint64(group.UploadWeight) | unmovedSlotsBit)
+		e.writeUint(weight | unmovedSlotsBit)
 		e.writeUint(uint64(group.UnmovedSlots))
 	}
 	e.writeUint(uint64(group.Created))

@@ -54,6 +54,21 @@ func TestSidesFollowThePhase(t *testing.T) {
 	}
 }
 
+func TestGroupIsMarkedAsExchangedFromItsFirstMoveOn(t *testing.T) {
+	history := buildExchangeHistory(t)
+	for index, isExpected := range []bool{false, true, true} {
+		applied, err := history[index].ApplyDelta(clustermap.EncodeDelta(history[index], history[index+1]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for group := range applied.Groups {
+			if wasExchanged := applied.Groups[group].WasExchanged; wasExchanged != (isExpected && group == 0) {
+				t.Errorf("index=%d: group=%d has wasExchanged=%t", index+1, group, wasExchanged)
+			}
+		}
+	}
+}
+
 func TestInvalidExchangesAreRejected(t *testing.T) {
 	merged := buildExchangeHistory(t)[1]
 	for expectedMessage, damage := range map[string]func(m *clustermap.Map, active *clustermap.Exchange){

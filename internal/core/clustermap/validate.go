@@ -118,6 +118,9 @@ func (m *Map) validateGroup(group *Group, lastGroupByMachine []*Group) error {
 	if group.UnmovedSlots>>len(group.Slots) != 0 {
 		return fmt.Errorf("unmovedSlots=%b must fit slotCount=%d", group.UnmovedSlots, len(group.Slots))
 	}
+	if group.WasExchanged && !m.AllowsFormat(FormatVersion4) {
+		return fmt.Errorf("exchanges need formatVersion=%d", FormatVersion4)
+	}
 	if group.Created > group.Version || group.Version > m.Epoch {
 		return fmt.Errorf("created=%d, version=%d and epoch=%d are not in ascending order", group.Created, group.Version, m.Epoch)
 	}

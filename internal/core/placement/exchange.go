@@ -11,7 +11,7 @@ import (
 // AdvanceExchange returns the map of the next epoch, in which the first of current.Exchanges has its next phase or has ended.
 // Otherwise it returns nil and what the exchange waits for, which is empty if there is no exchange. PlanChange starts the moves.
 //
-// It reads IsSilent, MassFailureRegions and PersistedEpochs of observations.
+// It reads FreeBytes, StoredBytes, IsSilent, MassFailureRegions and PersistedEpochs of observations.
 func AdvanceExchange(current *clustermap.Map, observations Change) (next *clustermap.Map, waitReason string) {
 	if len(current.Exchanges) == 0 {
 		return nil, ""
@@ -57,6 +57,9 @@ func startExchangeMoves(current *clustermap.Map, observations Change) (*clusterm
 	next.Epoch++
 	exchange := &next.Exchanges[0]
 	exchange.Phase = clustermap.ExchangeMoving
+	for _, group := range exchange.Groups {
+		next.Groups[group].WasExchanged = true
+	}
 	exchange.DonorGroups = slices.DeleteFunc(exchange.DonorGroups, func(group uint32) bool { return slices.Contains(exchange.Groups, group) })
 	return next, nil
 }
@@ -90,6 +93,9 @@ func checkExchangeCanStart(m *clustermap.Map, exchange clustermap.Exchange, obse
 	}
 	if !hasActiveMachines(view, exchange.Receiver, view.UploadWidth) {
 		return fmt.Errorf("cell %d lacks width=%d active machines in a region", exchange.Receiver, view.UploadWidth)
+	}
+	if err := checkExchangeSpace(getSplitView(m), exchange, observations); err != nil {
+		return err
 	}
 	for _, group := range exchange.Groups {
 		view.Groups[group].Cell = exchange.Receiver

@@ -277,3 +277,29 @@ func TestExchangeAvoidsAReceiverThatRunsOutOfSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestExchangeWaitsWhileItsReceiverLacksSpace(t *testing.T) {
+	for name, reduceSpace := range map[string]func(*storedCluster){
+		"uploads": func(cluster *storedCluster) {
+			for index, group := range cluster.m.Groups {
+				if group.Cell == 2 {
+					cluster.slotBytes[index] = cluster.slotBytes[0]
+				}
+			}
+		},
+		"drain of another cell into it": func(cluster *storedCluster) {
+			cluster.skipsChecks = true // checkPlan does not expect the versions that a merge raises.
+			cluster.applyChange(Change{Drain: listCellNames(cluster.m, 1)})
+		},
+	} {
+		cluster := createGrownCluster(t, fleet{3, 16, 1, false}, 0.9, 0.8, 0)
+		cluster.startRebalance(1)
+		if next, waitReason := AdvanceExchange(cluster.m, cluster.observeSpace()); next == nil {
+			t.Fatalf("%s: waitReason=%q beside an empty receiver", name, waitReason)
+		}
+		reduceSpace(cluster)
+		if next, waitReason := AdvanceExchange(cluster.m, cluster.observeSpace()); next != nil || !strings.Contains(waitReason, "cell 2 lacks the space") {
+			t.Errorf("%s: hasNext=%t waitReason=%q", name, next != nil, waitReason)
+		}
+	}
+}

@@ -92,6 +92,28 @@ func TestAddedNodesShareExistingVideos(t *testing.T) {
 	}
 }
 
+// Nodes that start more than repair.delay apart join one by one. The first brings all groups, whose young slots then move too.
+func TestNodesThatBringGroupsOneByOneMoveNoExistingSlotTwice(t *testing.T) {
+	f := fleet{9, 10, 1, false}
+	before := f.createMap(t)
+	current := planCheckedChange(t, before, Change{Add: f.buildAllRegions(f.nodeCount, 8), Grow: true}).Map
+	existingMoveCount := 0
+	for index := len(before.Nodes); index < len(current.Nodes); index++ {
+		plan := planCheckedChange(t, current, Change{DiskIDs: map[clustermap.NodeIndex]uint64{clustermap.NodeIndex(index): 1}})
+		for ; !plan.IsEmpty(); plan = planCheckedChange(t, current, Change{}) {
+			existingMoveCount += len(slices.DeleteFunc(plan.Moves, func(move Move) bool { return int(move.Group) >= len(before.Groups) }))
+			current, _ = EndMoves(plan.Map, listMoveEnds(plan.Map))
+		}
+	}
+	if slotCounts := countNodeSlots(current, f.width); slices.Min(slotCounts) != groupsPerNode*9 || slices.Max(slotCounts) != groupsPerNode*9 {
+		t.Errorf("slotCounts=%v, expected those of groupsPerNode=%d", slotCounts, groupsPerNode)
+	}
+	current.Groups = current.Groups[:len(before.Groups)]
+	if necessaryCount := countNecessaryMoves(before, current); float64(existingMoveCount) > 1.1*necessaryCount {
+		t.Errorf("existingMoveCount=%d necessaryCount=%v", existingMoveCount, necessaryCount)
+	}
+}
+
 func TestSlotsOfAFailedNodeWaitForAJoinOnlyIfNoOtherNodeCanReceive(t *testing.T) {
 	for _, spareCount := range []int{0, 1} {
 		f := fleet{4, 4 + spareCount, 1, false}

@@ -45,6 +45,24 @@ func CheckMergeSpace(current, next *clustermap.Map, change Change) error {
 	return nil
 }
 
+// checkExchangeSpace fails if the receiver has lost the space for exchange since its plan, by uploads, removals or a drain into it.
+// That plan has included mergeHeadroom. view is a split view.
+func checkExchangeSpace(view *clustermap.Map, exchange clustermap.Exchange, observations Change) error {
+	for region, regionName := range view.Regions {
+		space := measureRegionSpace(view, view, observations, exchange.Receiver, region)
+		space.requiredBytes += exchange.SizeBytes / clustermap.RegionCount
+		for _, group := range exchange.Groups {
+			space.maxWidth = max(space.maxWidth, view.Groups[group].GetWidth())
+		}
+		if usableBytes := space.sumUsableBytes(); len(space.freeBytesByMachine) > 0 && usableBytes < space.requiredBytes {
+			return fmt.Errorf("cell %d lacks the space for the groups of cell %d: region=%s requiredBytes=%d usableBytes=%d; "+
+				"add nodes to it with --cell %d, or cancel the rebalance and plan another",
+				exchange.Receiver, exchange.Donor, regionName, space.requiredBytes, usableBytes, exchange.Receiver)
+		}
+	}
+	return nil
+}
+
 // regionSpace describes one region of a cell after a merge.
 type regionSpace struct {
 	// requiredBytes covers the records of all nodes that are not active, also those of earlier drains.

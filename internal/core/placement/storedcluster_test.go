@@ -107,11 +107,17 @@ func (cluster *storedCluster) cancelRebalance() {
 // advanceExchange lets every node persist the map first.
 func (cluster *storedCluster) advanceExchange() (hasAdvanced bool) {
 	cluster.t.Helper()
-	next, _ := AdvanceExchange(cluster.m, Change{PersistedEpochs: describePersistedEpochs(cluster.m)})
+	next, _ := AdvanceExchange(cluster.m, cluster.observeNodes())
 	if next != nil {
 		cluster.commitMap(next)
 	}
 	return next != nil
+}
+
+func (cluster *storedCluster) observeNodes() Change {
+	observations := cluster.observeSpace()
+	observations.PersistedEpochs = describePersistedEpochs(cluster.m)
+	return observations
 }
 
 func describePersistedEpochs(m *clustermap.Map) map[clustermap.NodeIndex]clustermap.Epoch {
@@ -178,7 +184,7 @@ func (cluster *storedCluster) runUntilIdle() {
 }
 
 func (cluster *storedCluster) getWaitReason() string {
-	_, waitReason := AdvanceExchange(cluster.m, Change{PersistedEpochs: describePersistedEpochs(cluster.m)})
+	_, waitReason := AdvanceExchange(cluster.m, cluster.observeNodes())
 	return waitReason
 }
 

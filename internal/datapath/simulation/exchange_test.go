@@ -95,7 +95,8 @@ func (scenario exchangeScenario) listCellNodes(cell int) []*node {
 }
 
 func (scenario exchangeScenario) getGroupHolder(slot int) *node {
-	return scenario.listNodes()[scenario.getMap().Groups[scenario.group].Slots[slot].Node]
+	holder := scenario.getMap().Groups[scenario.group].Slots[slot].Node
+	return scenario.selectNodes(func(member *node) bool { return member.index == holder })[0]
 }
 
 func (scenario exchangeScenario) waitForMap(isReached func(*clustermap.Map) bool) *clustermap.Map {
