@@ -83,7 +83,4 @@ Each growth restores the donors' number of groups, so the 18 cells have 4,725 gr
 On 192 local nodes, a fourth cell had five times the free space of the other three, and no rebalance ran. Of 2,000 uploads, a new node wrote 1.71 times an old node's replicas, and served 1.74 times its reads.
 That is one run. Without the limit, the same test had given 4.7 to 4.9.
 
-## Not solved
-
-- A node that is down during an exchange keeps its old records, and is then in another cell than their groups. The check of a removal assesses only the groups of its own cell.
-- If a receiver is later removed with `--accept-data-loss`, its groups start again as empty, although such a node may still return with records of them.
+[An independent check](independent-check-of-rebalance.md) has since settled what a node that is down during an exchange means for removals.

@@ -100,7 +100,7 @@ So the persisted merge would have protected nothing. An independent review, by a
 | Stop sets | **A second finding.** A set could have a machine of each cell of a queued exchange, and still be stopped when they merge. They now count as one cell from the command on. With one receiver, that doubles the sets |
 | The log of deletions, its overlay and its cursors | They are per node. The cell only supplies substitutes |
 | Lookups, heat reports, summaries, resolvers and play URLs | They derive a route from each map, and the called node checks its own |
-| Records that a down node keeps | It hands them off after the split too, because it scans its stored groups. [The check of a removal](cell-exchange-planner.md#not-solved) no longer covers them |
+| Records that a down node keeps | It hands them off after the split too, because it scans its stored groups. [The check of a removal](independent-check-of-rebalance.md) had to learn which groups were exchanged |
 | `status` and `cluster show` | They show the sides. With the merged number, the manual's command for retiring a cell would have drained both |
 
 The model lets a move end without its previous holder, and assumes that a node keeps its map or counts as silent. The [limit for old maps](bugs/deletion/old-map-served-deleted.md) is the same as within a cell.
@@ -118,7 +118,7 @@ Each measurement is about 2,000 uploads of 20 kB at random nodes, and three read
 | 15 s after the cell has formed, with the upload limit | 78% to 82% | 6%, its reserve | 36% | **2.13** | **2.11** |
 | After the rebalance | 53% to 56% | 57% | 24% | 0.99 | 1.00 |
 
-The first row misses the target, although its weight gives 1.7. The gateway weights changed during it. They had probably counted no uploads at the new cell, whose gateways then keep all of theirs. That is inferred from the log.
+The first row misses the target, although its weight gives 1.7. The gateway weights changed during it. They had probably counted no uploads at the new cell, whose gateways then keep all of theirs. That is inferred from the log, and [a test has since reproduced it](independent-check-of-rebalance.md).
 
 The plan was 1.4 GB in three exchanges, and took 83 s, in which a merge waited 2 s for its persistence. The rest went to the slot moves, over about 110 maps. So the plan's duration, from the bytes alone, is only a lower bound: it said 1 s.
 Meanwhile all 2,748 reads had the right bytes, all 193 deletes succeeded, and all 2,545 reads of videos that were deleted 5 s before got `410`. Afterwards the 1,559 other videos read back.
