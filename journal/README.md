@@ -76,7 +76,6 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Proxies, and routing by video](route-by-video.md)
 - [Proxies for a region of 800 nodes](proxies-at-scale.md)
 - [nginx runs in front of HAProxy](nginx-in-front-of-haproxy.md)
-- [Slow peers, timeouts and versions](slow-peers.md)
 - [One model of latency, and the client's use of it](latency-model.md)
 - [The nodes' use of the latency model](slow-peers.md)
 - [Wake-ups, connections and the cost of a call](wake-ups.md)
@@ -196,6 +195,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Runs behind the figures of release 0.1.0: the heat policy](runs-tiering.md)
 - [Runs behind the figures of release 0.1.0: components and operations](runs-operations.md)
 - [Runs behind the figures: one machine](runs-speed.md)
+- [Runs behind the figures of release 0.5.0](runs-0.5.0.md)
 - [Costs that must not grow with the library](library-size.md)
 - [Runs on separate machines](runs-machines.md)
 - [The brief's load on 400 cores, and on 2,400 nodes](runs-fleet.md)
