@@ -16,10 +16,11 @@ import (
 const (
 	// MinLimit is the number of unanswered requests that a client may always have.
 	MinLimit = 16
-	// targetQueueTime is half of the latency limit of a hot read. It exceeds the queue time at which nodes refuse cold views.
-	targetQueueTime = 25 * time.Millisecond
-	// The limit changes by these amounts per response, so it is stable when one response in eleven is late.
-	timelyIncrease, lateDecrease = 0.05, 0.5
+	// targetQueueTime is just below the latency limit of a hot read. With a shorter one, nodes measure too little queueing
+	// to refuse cold views, and serve those in place of several hot reads each.
+	targetQueueTime = 40 * time.Millisecond
+	// The limit changes by these amounts per response, so it is stable when one response in six is late.
+	timelyIncrease, lateDecrease = 0.1, 0.5
 
 	// A request counts in the period of its start and in the next, so a hung node or a lost SYN does not use up the limit.
 	countPeriod = 250 * time.Millisecond
@@ -29,7 +30,7 @@ const (
 	minRefusedCount = 3
 	// The throttle's own refusals count only for maxExtensionTime after a node's. A client whose responses are late for
 	// another reason would otherwise remain limited.
-	maxExtensionTime = 10 * time.Second
+	maxExtensionTime = 3 * time.Second
 	// The lowest latency of this baselinePeriod and of the previous one is that of an empty queue.
 	baselinePeriod = 10 * time.Second
 )
@@ -54,14 +55,14 @@ type Permit struct {
 }
 
 // TryStartView reports whether to send the first request of a view. The caller ends an admitted one with RecordResponse or Cancel.
-// A retry is late already, so it gets only half of the limit.
+// A retry is late already, so it gets only a quarter of the limit.
 func (throttle *Throttle) TryStartView(isRetry bool, now time.Duration) (permit Permit, isAdmitted bool) {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	now = throttle.advancePeriod(now)
 	limit := MinLimit + throttle.extraLimit
 	if isRetry {
-		limit = max(limit/2, MinLimit)
+		limit = max(limit/4, MinLimit)
 	} else {
 		throttle.viewCount++
 	}
@@ -88,6 +89,9 @@ func (throttle *Throttle) RecordRefusal(now time.Duration) {
 func (permit *Permit) RecordResponse(interimDelay, now time.Duration) {
 	permit.finishRequest(now, func(throttle *Throttle) {
 		latency := max(now-permit.startedAt-interimDelay, 0)
+		if now < throttle.enforcementEndsAt { // The queue is never empty, so a newer baseline would include it.
+			throttle.baseline.extendPeriod(now)
+		}
 		switch {
 		case latency > throttle.baseline.addSample(latency, now)+targetQueueTime:
 			throttle.extraLimit = max(throttle.extraLimit-lateDecrease, 0)
@@ -160,4 +164,11 @@ func (window *minLatencyWindow) addSample(latency, now time.Duration) (minLatenc
 	}
 	window.current = min(window.current, latency)
 	return min(window.current, window.previous)
+}
+
+// extendPeriod keeps the earlier samples, if there are any, for another baselinePeriod.
+func (window *minLatencyWindow) extendPeriod(now time.Duration) {
+	if now < window.periodEndsAt {
+		window.periodEndsAt = now + baselinePeriod
+	}
 }

@@ -21,7 +21,7 @@ type pendingResponse struct {
 	queueTime, arrivesAt time.Duration
 }
 
-const serviceTime = 100 * time.Microsecond
+const serviceTime, hotLatencyLimit = 100 * time.Microsecond, 50 * time.Millisecond
 
 // sendLoad offers load times the capacity for duration. It returns the timely responses as a share of the capacity, and the
 // share of the views that the throttle has refused.
@@ -33,7 +33,7 @@ func (model *queueModel) sendLoad(load float64, duration time.Duration) (goodput
 			response.permit.RecordResponse(0, model.now)
 			if model.responseCount++; model.hasRefusals && response.queueTime > 15*time.Millisecond && model.responseCount%20 == 0 {
 				model.throttle.RecordRefusal(model.now)
-			} else if response.queueTime < 2*targetQueueTime {
+			} else if response.queueTime < hotLatencyLimit {
 				timelyCount++
 			}
 		}
@@ -98,11 +98,11 @@ func countAdmittedViews(throttle *Throttle, isRetry bool, now time.Duration) (ad
 	return admittedCount, lastPermit
 }
 
-func TestRetriesGetHalfOfTheLimit(t *testing.T) {
+func TestRetriesGetAQuarterOfTheLimit(t *testing.T) {
 	throttle := Throttle{extraLimit: 100 - MinLimit}
 	retryCount, _ := countAdmittedViews(&throttle, true, 0)
-	if viewCount, _ := countAdmittedViews(&throttle, false, 0); retryCount != 50 || viewCount != 50 {
-		t.Errorf("retryCount=%d viewCount=%d, expected 50 of each", retryCount, viewCount)
+	if viewCount, _ := countAdmittedViews(&throttle, false, 0); retryCount != 25 || viewCount != 75 {
+		t.Errorf("retryCount=%d viewCount=%d, expected 25 and 75", retryCount, viewCount)
 	}
 }
 
