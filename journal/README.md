@@ -10,6 +10,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 | Owner, as the node that rebuilds | Resolver |
 | Turn | Poll interval, rotation period or coordinator rank |
 | Stray, surplus, refill, wave | Misplaced, over-replicated, backfill, bulk demotion |
+| Delete, before blocks and retentions | Purge, or a delete with `delete.retention = 0s` |
 | Packages `holder`, `migration`, `demand`, `history`, `wakeup` | `localstore`, `replicate` and `tiering`, `heatreport`, `checker`, `scheduling` |
 
 ## Durability and deletion

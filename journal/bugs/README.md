@@ -197,13 +197,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Two failed machines stop the demotion of their shared groups](tiering/two-failures-stop-demotion.md)
 - [An upgrade let an earlier `demote` end a pin](tiering/upgrade-ended-later-pin.md)
 - [An upgrade replaces a pin by an earlier, shorter one](tiering/upgrade-restores-shorter-pin.md)
-- [Open: an upgrade undoes a `demote`](tiering/upgrade-undoes-demotion.md)
+- [An upgrade from 0.3.0 undid a `demote`](tiering/upgrade-undoes-demotion.md)
 - [A video was not demoted if its fragments took over 10 s to read](tiering/verification-outlasts-lease.md)
 - [A change of volumes made every replica of the node new](tiering/volume-change-reset-replica-age.md)
 
 ## The local store
 
-- [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
+- [Commit markers and drops take the space of deletes](storage/commit-markers-take-ballast.md)
 - [Deletes were refused on a disk without a free page](storage/deletes-needed-a-free-page.md)
 - [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
 - [A node kept its slots with one capacity disk failed and the other full](storage/failed-disk-beside-full-disk.md)
@@ -584,7 +584,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A death late in an upgrade left the status unknown](upgrades/death-during-upgrade-left-status-unknown.md)
 - [A removal through an older node skipped the check](upgrades/removal-through-older-node.md)
 - [A removal trusted replaced nodes of an older release](upgrades/removal-trusted-replaced-older-nodes.md)
-- [A rollback to 0.2.0 with a failed disk counts as a lost machine (open)](upgrades/rollback-with-failed-disk.md)
+- [A rollback to 0.2.0 with a failed disk counts as a lost machine](upgrades/rollback-with-failed-disk.md)
 - [A node that was rolled back got no replay of deletions](upgrades/rolled-back-node-got-no-replay.md)
 - [A listing omitted videos after an upgrade without their last holder](upgrades/stopped-upgrade-blocks-listing.md)
 - [A node that was upgraded during a move counted as complete](upgrades/upgrade-during-move.md)

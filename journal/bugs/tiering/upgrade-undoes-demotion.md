@@ -1,4 +1,4 @@
-# Open: an upgrade undoes a `demote`
+# An upgrade from 0.3.0 undid a `demote`
 
 **Found by** an independent review of the order of `promote` and `demote`.
 
@@ -8,4 +8,6 @@
 
 **Tried.** Nothing. It costs only space, and the upgrade steps say to repeat the request.
 
-**Test.** `TestUpgradeKeepsDemotionThatOnlyOlderCandidatesApplied` is the expected failure.
+**Test.** `TestUpgradeKeepsDemotionThatOnlyOlderCandidatesApplied` was the expected failure, until commit `3e06e3cb` removed it.
+
+**Obsolete.** Nodes no longer run beside a release before 0.6.0, whose candidates record every `demote`.

@@ -1,4 +1,4 @@
-# A rollback to 0.2.0 with a failed disk counts as a lost machine (open)
+# A rollback to 0.2.0 with a failed disk counts as a lost machine
 
 **Found by** an [independent check](../../independent-check-of-rewrite.md) of mixed clusters.
 
@@ -11,4 +11,6 @@ Keeping the token when a volume fails would make 0.2.0 trust the returned volume
 
 **What to do.** Roll back one node at a time, and wait for `fault_budget_whole` before each. The node then has a quorum to catch up with.
 
-**Test.** `TestListAfterRollbackWithFailedDisk` is the expected failure.
+**Test.** `TestListAfterRollbackWithFailedDisk` was the expected failure.
+
+**Obsolete.** A rollback to 0.2.0 is no longer possible, and commit `a24f9f14` removed the test.
