@@ -4,7 +4,8 @@
 #
 # Usage: goodput.sh SERVER_BINARY small|real PEAK_RATE|find [FLAG_OF_DEV_UP]...
 #   LOADS='200 400:nginx'   the loads, in percent of the peak (default 50 100 150 200 300 400 120:kill), each with
-#                           an optional variant: haproxy or nginx, one proxy per region; node, all requests to east-0,
+#                           an optional variant: budget, with the Go client's retry budget and throttle;
+#                           haproxy or nginx, one proxy per region; node, all requests to east-0,
 #                           alone on NODE_CORE; kill, with the busiest node killed, which must be the last load
 #   GENERATOR=PATH          the coralreel binary that sends the load (default SERVER_BINARY)
 #   SERVER_CORES=0-3        the cores of all nodes and controllers
@@ -54,6 +55,7 @@ prepare_variant() {
 	local port=$((${PROXY_PORT:-8080} + $2)) region=${regions[$2]}
 	case $1 in
 	'') variant_flags=() ;;
+	budget) variant_flags=(--retry-budget) ;;
 	kill)
 		variant_flags=(--warm-up 1s)
 		if (($2 == 0)); then variant_flags+=(--fault kill); fi
@@ -69,7 +71,7 @@ prepare_variant() {
 		variant_flags=(--region "$region" --proxy "http://127.0.0.1:$port")
 		;;
 	*)
-		echo "unknown variant=$1 in LOADS: expected haproxy, nginx, node or kill" >&2
+		echo "unknown variant=$1 in LOADS: expected budget, haproxy, nginx, node or kill" >&2
 		exit 2
 		;;
 	esac
