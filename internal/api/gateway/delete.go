@@ -48,8 +48,7 @@ func (server *Server) handleDelete(request *http.Request, operation *audit.Opera
 		err = server.options.Visibility.Purge(ctx, id)
 	default:
 		operation.AddField("retention", change.Retention.String())
-		operation.RecordStart()
-		result, err = server.changeVideo(ctx, id, change)
+		result, err = server.changeVideo(request.WithContext(ctx), operation, id, change)
 	}
 	if err == nil {
 		server.options.AccessLog.RecordAccess(http.MethodDelete, &id, 0, 0)

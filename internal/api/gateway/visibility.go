@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/visibility"
 	"github.com/coralreel/coralreel/internal/datapath/visibilitystore"
@@ -113,14 +114,26 @@ func (server *Server) serveChange(request *http.Request, kind visibility.Operati
 		if err != nil {
 			return response{}, err
 		}
-		operation.RecordStart()
-		return server.changeVideo(request.Context(), id, change)
+		return server.changeVideo(request, operation, id, change)
 	})(request)
 }
 
+// startChange refuses a request that its client has given up, for example in the socket of a paused node. That client, or its
+// proxy, has repeated the request on another node, so this copy could undo a later change.
+func startChange(request *http.Request, operation *audit.Operation) error {
+	if httpserver.HasClientClosed(request) {
+		return newRequestError(http.StatusBadRequest, "the client closed the connection before the change began")
+	}
+	operation.RecordStart()
+	return nil
+}
+
 // changeVideo returns the state's ETag also with visibility.ErrSuperseded, so that the client can repeat its request at once.
-func (server *Server) changeVideo(ctx context.Context, id videoid.ID, change visibility.Change) (response, error) {
-	outcome := server.options.Visibility.ChangeVisibility(ctx, []videoid.ID{id}, change)[0]
+func (server *Server) changeVideo(request *http.Request, operation *audit.Operation, id videoid.ID, change visibility.Change) (response, error) {
+	if err := startChange(request, operation); err != nil {
+		return response{}, err
+	}
+	outcome := server.options.Visibility.ChangeVisibility(request.Context(), []videoid.ID{id}, change)[0]
 	result := response{status: http.StatusNoContent}
 	if hasState(outcome) {
 		result.header = http.Header{"Etag": {formatStateTag(outcome.Record)}}

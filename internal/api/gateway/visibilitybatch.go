@@ -124,7 +124,9 @@ func (server *Server) restoreBatch(request *http.Request, operation *audit.Opera
 		return response{}, err
 	}
 	operation.AddField("video_count", strconv.Itoa(len(batch.ids)))
-	operation.RecordStart()
+	if err := startChange(request, operation); err != nil {
+		return response{}, err
+	}
 	outcomes := server.options.Visibility.ChangeVisibility(request.Context(), batch.ids, batch.changes...)
 	for index, outcome := range outcomes {
 		videoOperation := server.options.Audit.NewHTTPOperation(visibility.Restore.String(), request)

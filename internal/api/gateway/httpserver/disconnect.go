@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -18,6 +19,12 @@ const statusLinePrefix = "HTTP/1.1 "
 
 // slowReadScanCount covers the 5 s within which a node answers the start of a view.
 const slowReadScanCount = 5
+
+// resetTimeout is how long HasClientClosed waits for the answer to its probe. It exceeds a round trip between regions.
+const (
+	resetTimeout      = 500 * time.Millisecond
+	resetPollInterval = 5 * time.Millisecond
+)
 
 var errInputEnded = fmt.Errorf("the client closed the connection while the request waited: %w", context.Canceled)
 
@@ -89,6 +96,25 @@ func (connection *connection) probeClientLocked() {
 		state.nextProbeAt = state.scanCount + 1<<state.earlyBytes
 		state.earlyBytes += sentBytes
 	}
+}
+
+// HasClientClosed reports whether the client of a request of Options.Handler has closed its connection, and not only half-closed it.
+// It returns at once unless the client has sent a FIN.
+func HasClientClosed(request *http.Request) bool {
+	body, hasConnection := request.Body.(*requestBody)
+	if !hasConnection || !hasPollEvent(body.connection.accepted, unix.POLLRDHUP) {
+		return false
+	}
+	connection := body.connection
+	connection.handler.mutex.Lock()
+	connection.probeClientLocked()
+	connection.handler.mutex.Unlock()
+	for deadline := time.Now().Add(resetTimeout); !hasPollEvent(connection.accepted, unix.POLLHUP); time.Sleep(resetPollInterval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasPollEvent reports whether the socket has event or an error.
