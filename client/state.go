@@ -19,6 +19,8 @@ const (
 	stateTagPrefix = `"state-`
 	// initialStateTag is the tag of a video that no request has changed. A first block or delete so needs no read.
 	initialStateTag = stateTagPrefix + `0"`
+	// unknownPathDetail starts the 404 with which release 0.6.0 answers a block, a restore and a read of the state.
+	unknownPathDetail = "unknown path"
 )
 
 // errSuperseded follows a concurrent, opposite change, or a failed attempt that took effect in part.
@@ -92,6 +94,10 @@ func callWithID(verb, text string, call func(videoid.ID) error) error {
 func wrapVideoError(verb string, id videoid.ID, err error) error {
 	if err == nil {
 		return nil
+	}
+	// Its 404 must not match ErrNotFound, because a caller would conclude that there is no video to block.
+	if refusal, isStatus := errors.AsType[*StatusError](err); isStatus && strings.HasPrefix(refusal.Detail, unknownPathDetail) {
+		err = fmt.Errorf("endpoint=%s does not know this request: upgrade every node, and finalize the upgrade", refusal.Endpoint)
 	}
 	return fmt.Errorf("%s video %s: %w", verb, id.GetLabel(), err)
 }

@@ -113,6 +113,21 @@ func TestDeleteAnswersRefusedPreconditions(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutBlocksDoesNotDenyTheVideo(t *testing.T) {
+	id, _ := videotest.GenerateVideo(1, 0, 10)
+	for detail, isNotFound := range map[string]bool{"unknown path: videos are at /v1/videos/{id}": false, "invalid signature": true} {
+		cluster := newHandlerClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+			httputil.WriteProblem(writer, http.StatusNotFound, detail)
+		})
+		ctx, text := t.Context(), id.String()
+		for _, err := range append(cluster.RestoreVideos(ctx, []string{text}), cluster.Block(ctx, text), cluster.Unblock(ctx, text), cluster.Restore(ctx, text)) {
+			if err == nil || errors.Is(err, ErrNotFound) != isNotFound || strings.Contains(err.Error(), "upgrade") == isNotFound {
+				t.Errorf("detail=%q err=%v", detail, err)
+			}
+		}
+	}
+}
+
 func TestErrorsOfHiddenVideos(t *testing.T) {
 	for _, testCase := range []struct {
 		status   int
