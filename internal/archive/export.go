@@ -325,7 +325,7 @@ func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew 
 	case errors.Is(err, client.ErrNotFound):
 		return false, newForeignFileError(path)
 	}
-	return isNew, err
+	return isNew, exporter.explainRetainedFile(id, err)
 }
 
 func (exporter exporter) checkReadable(ctx context.Context, id videoid.ID) error {

@@ -113,6 +113,16 @@ func (exporter exporter) recordRetained(id videoid.ID) error {
 	return cmp.Or(exporter.createMarker(getRetainedPath(exporter.Directory, id)), errFileRetained)
 }
 
+// explainRetainedFile adds the remedies to the failure of a video that an import skips. A cluster that was restored from the
+// export has neither that video nor its deletion, so every later export fails too.
+func (exporter exporter) explainRetainedFile(id videoid.ID, failure error) error {
+	if isRetained, _ := hasFile(getRetainedPath(exporter.Directory, id)); !isRetained {
+		return failure
+	}
+	return fmt.Errorf("%w; an earlier export found it deleted, so an import skips it: to keep it, remove its file under %s/ and import again; "+
+		"to drop it, run 'coralreel delete --purge'", failure, retainedDirectoryName)
+}
+
 // findEndedBlocks returns the recorded blocks whose videos are unblocked or have a tombstone, and the number of the others.
 // It follows the cluster's verification of every video, so a cluster that has yet to import a video cannot end its block.
 func (exporter exporter) findEndedBlocks(ctx context.Context) (endedIDs []videoid.ID, keptCount int64, err error) {

@@ -174,6 +174,17 @@ func TestRetainedVideoIsNeitherATombstoneNorImported(t *testing.T) {
 	h.checkImport(newEmptyCluster(), Summary{Copied: 9, Tombstones: 1}, "")
 }
 
+func TestExportNamesTheRemediesForARetainedVideoThatTheClusterLacks(t *testing.T) {
+	h := harness{t, t.TempDir()}
+	source, ids := newMockCluster(10)
+	h.checkExport(source, Summary{Copied: 10}, "")
+	h.checkExport(retainingCluster{source, ids[3], false}, Summary{Present: 9, Retained: 1}, "")
+	restored := newEmptyCluster()
+	h.checkImport(restored, Summary{Copied: 9, Retained: 1}, "")
+	restored.failures[ids[3]] = &client.StatusError{StatusCode: http.StatusServiceUnavailable}
+	h.checkExport(restored, Summary{Present: 9, Failed: 1}, "remove its file under retained/ and import again")
+}
+
 func TestImportThatOnlySkipsDeletedVideosFails(t *testing.T) {
 	h := harness{t, t.TempDir()}
 	cluster, ids := newMockCluster(10)
