@@ -102,7 +102,7 @@ func (upload *upload) storeVideo(state record) error {
 func (upload *upload) importVideo(id videoid.ID, body io.Reader) error {
 	err := upload.service.options.Cluster.Import(upload.service.ctx, id, body)
 	switch {
-	case errors.Is(err, uploadpath.ErrAlreadyStored):
+	case errors.Is(err, uploadpath.ErrAlreadyStored), errors.Is(err, videoid.ErrRetained): // No withdrawn ID has a retention.
 		return nil
 	case errors.Is(err, videoid.ErrDeleted):
 		return errDeletedID

@@ -160,3 +160,25 @@ func TestOldDiskAcknowledgesNoWithdrawnID(t *testing.T) {
 		}
 	})
 }
+
+// A restore may follow, so the upload keeps its ID.
+func TestOldDiskCompletesAnUploadWhoseVideoIsRetained(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var image *vfs.MemFS
+		h.startWithInjector(func(step string) error {
+			if step == "before seal" {
+				image = h.disk.Memory.CrashClone(vfs.CrashCloneCfg{})
+			}
+			return nil
+		})
+		id := h.resume()
+		h.sleep(time.Minute)
+		h.disk, h.isRetained = &resumabletest.Disk{Memory: image}, true
+		h.start()
+		h.sleep(time.Minute)
+		h.expectNoFiles(dataSuffix)
+		if actual := h.resume(); actual != id || len(h.deletedIDs) > 0 {
+			h.Errorf("id=%q deletedCount=%d, expected id=%q and no deletion", actual, len(h.deletedIDs), id)
+		}
+	})
+}

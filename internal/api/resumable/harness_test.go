@@ -36,6 +36,7 @@ type world struct {
 	issuedCount byte
 	videos      map[videoid.ID][]byte
 	deletedIDs  map[videoid.ID]bool
+	isRetained  bool     // Every stored video is deleted with a retention.
 	callbackIDs []string // Those that were answered with a success.
 	// restartsTransfer makes the next upload seal under two IDs, as when its first group fails.
 	restartsTransfer bool
@@ -83,6 +84,8 @@ func (link worldLink) Import(_ context.Context, id videoid.ID, body io.Reader) e
 	return link.applyEffect("import", func() error {
 		if link.deletedIDs[id] {
 			return videoid.ErrDeleted
+		} else if link.videos[id] != nil && link.isRetained {
+			return videoid.ErrRetained
 		} else if link.videos[id] != nil {
 			return uploadpath.ErrAlreadyStored
 		}
