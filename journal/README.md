@@ -208,6 +208,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The slowest 1% of small uploads](uploads-between-cells.md)
 - [Fewer messages between nodes](fewer-messages.md)
 - [The main job at full size, with slow machines avoided](full-size-0.7.0.md)
+- [The fleet's target in miniature](target-in-miniature.md)
 
 ## Bugs
 

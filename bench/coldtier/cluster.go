@@ -17,16 +17,19 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen/affinity"
 )
 
 // cluster is a local cluster with a cold library on modelled disks.
 type cluster struct {
 	*options
 	directory, server string
+	cores             []int // on which this process could run at its start
 	disks             diskArray
 	library           *loadgen.Library
-	hasViews          bool // The current scenario runs beside views.
-	faultCount        int  // It rotates the targets of the faults.
+	feedLibrary       *loadgen.Library // library with a hot set; nil until the scenario target has run
+	hasViews          bool             // The current scenario runs beside views.
+	faultCount        int              // It rotates the targets of the faults.
 }
 
 func runCommand(ctx context.Context, name string, arguments ...string) error {
@@ -67,7 +70,14 @@ func (c *cluster) start(ctx context.Context) error {
 	for _, setting := range append([]string{"heat.half_life=2s", "cache.memory_bytes=32MiB"}, c.settings...) {
 		arguments = append(arguments, "--set", setting)
 	}
-	return c.runCLI(ctx, arguments...)
+	if c.usesTLS {
+		arguments = append(arguments, "--tls")
+	}
+	if err := c.runCLI(ctx, arguments...); err != nil || !c.usesTLS {
+		return err
+	}
+	state, err := devcluster.ReadState(filepath.Join(c.directory, "cluster"))
+	return errors.Join(err, os.Setenv("SSL_CERT_FILE", state.CAFile)) // crypto/x509 reads it at the first handshake.
 }
 
 // runDev runs a subcommand of dev on targets. The server's own binary does it, so that it may be of an earlier release.
@@ -80,6 +90,9 @@ func (c *cluster) create(ctx context.Context) (err error) {
 		return err
 	}
 	c.server = c.servers[0]
+	if c.cores, err = affinity.GetCores(os.Getpid()); err != nil {
+		return err
+	}
 	if err := c.start(ctx); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -65,18 +63,16 @@ func (c *cluster) readMetrics(names ...string) (metrics, error) {
 	}))
 }
 
-// readCoreSeconds returns the busy time of the cores on which this process may run.
-func readCoreSeconds() (seconds float64, err error) {
-	var cores unix.CPUSet
+// readCoreSeconds returns the busy time of c.cores.
+func (c *cluster) readCoreSeconds() (seconds float64, err error) {
 	filesystem, err := procfs.NewDefaultFS()
-	if err = errors.Join(err, unix.SchedGetaffinity(0, &cores)); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	statistics, err := filesystem.Stat()
-	for index, core := range statistics.CPU {
-		if cores.IsSet(int(index)) {
-			seconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ
-		}
+	for _, index := range c.cores {
+		core := statistics.CPU[int64(index)]
+		seconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ
 	}
 	return seconds, err
 }
@@ -92,13 +88,18 @@ type interval struct {
 }
 
 // measureInterval runs job with the segments out of the page cache, and beside views if the scenario has them.
-func (c *cluster) measureInterval(ctx context.Context, job func() error) (result interval, err error) {
+func (c *cluster) measureInterval(ctx context.Context, job func() error) (interval, error) {
 	c.disks.evictSegments()
 	defer c.disks.evictSegments()
+	return c.sampleInterval(ctx, job)
+}
+
+// sampleInterval is measureInterval without the evictions before and after job.
+func (c *cluster) sampleInterval(ctx context.Context, job func() error) (result interval, err error) {
 	var metricsErr, viewErr error
 	result.before, metricsErr = c.readMetrics()
 	_, diskErr := c.disks.takeUsage(c.slowdown)
-	startCoreSeconds, coreErr := readCoreSeconds()
+	startCoreSeconds, coreErr := c.readCoreSeconds()
 	if err := errors.Join(metricsErr, diskErr, coreErr); err != nil {
 		return result, err
 	}
@@ -112,11 +113,11 @@ func (c *cluster) measureInterval(ctx context.Context, job func() error) (result
 	err = job()
 	stopViews()
 	result.seconds = time.Since(startedAt).Seconds()
-	endCoreSeconds, coreErr := readCoreSeconds()
+	endCoreSeconds, coreErr := c.readCoreSeconds()
 	result.disks, diskErr = c.disks.takeUsage(c.slowdown)
 	result.after, metricsErr = c.readMetrics()
 	viewers.Wait()
-	result.modelSeconds, result.coreShare = result.seconds/c.slowdown, (endCoreSeconds-startCoreSeconds)/result.seconds/float64(runtime.NumCPU())
+	result.modelSeconds, result.coreShare = result.seconds/c.slowdown, (endCoreSeconds-startCoreSeconds)/result.seconds/float64(len(c.cores))
 	return result, errors.Join(err, metricsErr, diskErr, coreErr, viewErr)
 }
 

@@ -80,7 +80,7 @@ func (writer *libraryWriter) importVideo(ctx context.Context, video *loadgen.Vid
 
 // writeLibrary demotes each video before its goroutine imports another, which bounds the memory of the replicas.
 func (c *cluster) writeLibrary(ctx context.Context) error {
-	c.library = loadgen.NewLibrary(1, loadgen.SizeReal, loadgen.LibraryShape{ColdCount: c.videoCount}, loadgen.Shard{Count: 1})
+	c.library = loadgen.NewLibrary(c.seed, loadgen.SizeReal, loadgen.LibraryShape{ColdCount: c.videoCount}, loadgen.Shard{Count: 1})
 	writer, err := c.newLibraryWriter()
 	if err != nil {
 		return err

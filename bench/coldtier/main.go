@@ -31,7 +31,7 @@ type scenario func(ctx context.Context, c *cluster) (table, error)
 var scenarios = map[string]scenario{
 	"views": measureViews, "scrub": measureScrub, "disk": measureFailedDisk, "replacement": measureReplacement,
 	"machine": measureLostMachine, "region": measureLostRegion, "ordering": measureOrdering, "writes": measureWrites,
-	"feed": measureFeed, "starts": measureStarts, "slow-viewers": measureSlowViewers,
+	"feed": measureFeed, "starts": measureStarts, "slow-viewers": measureSlowViewers, "target": measureTarget,
 }
 
 type options struct {
@@ -44,6 +44,9 @@ type options struct {
 	slowdown, viewsPerSecond                 float64
 	linkBandwidth                            netsim.Bandwidth
 	duration, timeout                        time.Duration
+	seed                                     uint64
+	usesTLS                                  bool
+	target                                   targetOptions
 }
 
 // table is a list of names and formatted values.
@@ -126,6 +129,9 @@ func main() {
 	flag.Var(&parsed.linkBandwidth, "links", "`bandwidth` of each link between regions during a repair, before the slowdown")
 	flag.DurationVar(&parsed.duration, "duration", 15*time.Second, "length of the scenarios that have no end")
 	flag.DurationVar(&parsed.timeout, "timeout", 2*time.Minute, "timeout of a repair")
+	flag.Uint64Var(&parsed.seed, "seed", 1, "seed of the videos' sizes and bytes")
+	flag.BoolVar(&parsed.usesTLS, "tls", false, "serve the video API over TLS")
+	parsed.target.addFlags()
 	flag.Parse()
 	isUnknown := func(name string) bool {
 		return scenarios[strings.TrimSuffix(name, "+views")] == nil && !strings.Contains(name, "=")

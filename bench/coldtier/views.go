@@ -17,7 +17,10 @@ import (
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
-var errRefused = errors.New("status=503")
+var (
+	errRefused    = errors.New("status=503")
+	errWrongBytes = errors.New("wrong bytes")
+)
 
 var viewClient = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
@@ -30,11 +33,17 @@ type viewResult struct {
 type viewer func(url string, content *loadgen.Content, video loadgen.Video) viewResult
 
 // readRange requests the bytes from start up to end, and compares them with content.
-func readRange(url string, content *loadgen.Content, video loadgen.Video, start, end int64) (result viewResult) {
+func readRange(url string, content *loadgen.Content, video loadgen.Video, start, end int64) viewResult {
+	return readRangeWithHeader(url, http.Header{}, content, video, start, end)
+}
+
+// readRangeWithHeader takes ownership of header.
+func readRangeWithHeader(url string, header http.Header, content *loadgen.Content, video loadgen.Video, start, end int64) (result viewResult) {
 	request, err := http.NewRequest(http.MethodGet, url+"/v1/videos/"+video.ID.String(), nil)
 	if err != nil {
 		return viewResult{err: err}
 	}
+	request.Header = header
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
 	startedAt := time.Now()
 	response, err := viewClient.Do(request)
@@ -57,7 +66,7 @@ func readRange(url string, content *loadgen.Content, video loadgen.Video, start,
 			result.firstChunkLatency = time.Since(startedAt)
 		}
 		if content.Fill(expected[:sizeBytes], video.Index, offset); !bytes.Equal(actual[:sizeBytes], expected[:sizeBytes]) {
-			return viewResult{err: fmt.Errorf("wrong bytes: videoIndex=%d offset=%d", video.Index, offset)}
+			return viewResult{err: fmt.Errorf("%w: videoIndex=%d offset=%d", errWrongBytes, video.Index, offset)}
 		}
 	}
 	return result

@@ -66,7 +66,7 @@ func newSchedule(workload Workload, library *Library, regions clientRegions, sha
 	regionRate := workload.getReadRate() / float64(len(regions.clusterIndexes))
 	hotRate, stepRate := regionRate, 0.0
 	if workload.Pattern.hasMixShares() {
-		hotRate *= mixHotShare
+		hotRate *= mixHotShare * workload.getShareScale()
 	}
 	if workload.Pattern.hasDrift() {
 		// Each region promotes each new hot video once, so one region's reads set the drift.
@@ -159,7 +159,7 @@ func (s *schedule) drawRead(seconds, sustainedShare float64) arrival {
 	read := arrival{kind: KindWarm}
 	isCold := s.workload.Pattern == PatternCold
 	if s.workload.Pattern.hasMixShares() {
-		quantile := s.random.Float64()
+		quantile := s.random.Float64() / s.workload.getShareScale()
 		isCold = quantile >= mixHotShare+mixRecentShare
 		read.isRecent = quantile >= mixHotShare && !isCold
 		if s.workload.Pattern == PatternFeed {
@@ -182,6 +182,9 @@ func (s *schedule) drawRead(seconds, sustainedShare float64) arrival {
 // drawViralRead takes the seconds since the viral process started.
 func (s *schedule) drawViralRead(seconds float64) arrival {
 	read := arrival{kind: KindWarm, subset: KindViral, video: &s.viral[s.random.IntN(len(s.viral))]}
+	if s.workload.Pattern == PatternFeed {
+		s.drawFeedRange(&read)
+	}
 	streamCount := float64(len(s.viral) * len(s.profiles)) // one stream per video and region
 	if seconds < s.getViralSeconds(streamCount)+viralStartLength.Seconds() {
 		read.subset = KindViralStart // the expected first read of a stream is less than a second ago

@@ -48,6 +48,18 @@ func TestStandardMixHasTheSpecifiedShares(t *testing.T) {
 	checkNear(t, "promotions in three regions", float64(3*len(newHotVideos)), 116, 9)
 }
 
+func TestFeedFollowsColdShareAndUploadRate(t *testing.T) {
+	viral := Viral{VideoCount: 1, Rate: 1100}
+	arrivals := listArrivals(Workload{Pattern: PatternFeed, Rate: 1900, ColdShare: 0.5, UploadRate: 100, Viral: viral, Duration: 10 * time.Second}, 1, 1)
+	checkCount := func(name string, expected float64, isCounted func(arrival) bool) {
+		checkNear(t, name, countArrivals(arrivals, isCounted), expected, 4*math.Sqrt(expected))
+	}
+	checkCount("uploads", 1000, func(a arrival) bool { return a.kind == KindUpload })
+	checkCount("cold reads", 9500, func(a arrival) bool { return a.kind == KindCold })
+	checkCount("recent reads", 1000, func(a arrival) bool { return a.isRecent })
+	checkCount("viral views", 1000, func(a arrival) bool { return a.subset != a.kind && a.isView })
+}
+
 // The classification uses scheduled rates; this test compares it with the reads actually drawn.
 func TestHotReadsFollowTenSecondsOfDemand(t *testing.T) {
 	type stream struct {

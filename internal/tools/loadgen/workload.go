@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -43,6 +44,7 @@ func (pattern Pattern) hasDrift() bool {
 const (
 	mixHotShare          = 0.85
 	mixRecentShare       = 0.10
+	mixColdShare         = 1 - mixHotShare - mixRecentShare
 	mixPrefixShare       = 0.25
 	prefixDivisor        = 8
 	mixReadCount         = 600_000.0
@@ -90,6 +92,10 @@ type Workload struct {
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
 
+	// ColdShare and UploadRate replace those of the standard mix, unless they are 0. The other reads keep their proportions.
+	ColdShare  float64 `json:"cold_share,omitempty"`
+	UploadRate float64 `json:"upload_rate,omitempty"`
+
 	HasRetries     bool          `json:"retries,omitempty"`      // selects the client of retry.go
 	HasRetryBudget bool          `json:"retry_budget,omitempty"` // limits those retries as the Go client does
 	OverloadLength time.Duration `json:"overload_ns,omitempty"`
@@ -134,6 +140,8 @@ func (workload Workload) Validate(shape LibraryShape) error {
 		return fmt.Errorf("duration=%s must be at least %s to include the recovery", workload.Duration, workload.GetOverloadEnd()+2*WindowLength)
 	case viral.Delay < 0 || workload.GetViralDelay() >= workload.Duration:
 		return fmt.Errorf("viralDelay=%s must not be negative, and must end within duration=%s", viral.Delay, workload.Duration)
+	case !(workload.ColdShare >= 0 && workload.ColdShare < 1) || workload.UploadRate != 0 && !isValidRate(workload.UploadRate):
+		return fmt.Errorf("coldShare=%g must be from 0 to below 1, and uploadRate=%g from 0 to %g", workload.ColdShare, workload.UploadRate, maxRate)
 	case workload.HasRetryBudget && !workload.HasRetries:
 		return errors.New("only a run with retries has a retry budget")
 	case workload.IsCapped && workload.Pattern != PatternFeed:
@@ -171,10 +179,15 @@ func (workload Workload) getReadRate() float64 {
 	return workload.Rate
 }
 
+// getShareScale returns the factor by which ColdShare changes the shares of the hot set and of recent uploads.
+func (workload Workload) getShareScale() float64 {
+	return (1 - cmp.Or(workload.ColdShare, mixColdShare)) / (1 - mixColdShare)
+}
+
 func (workload Workload) getUploadRate() float64 {
 	switch {
 	case workload.Pattern.hasMixShares():
-		return workload.Rate * mixUploadsPerRead
+		return cmp.Or(workload.UploadRate, workload.Rate*mixUploadsPerRead)
 	case workload.Pattern == PatternUploads:
 		return workload.Rate
 	default:
