@@ -8,7 +8,7 @@ The [ordering](ordered-logs.md) moves a node's only copy of each fragment. This 
 | Fault | Evidence | Fix |
 | --- | --- | --- |
 | The scrubber read each ordered fragment twice. It took the erased source for a suspect, and verified the key's live copy, with a seek. That lasted for as long as commit markers kept the old segment | 9 records read in place of 5, in `TestScrubReadsOrderedFragmentOnce` | A suspect must be the record that the index has at that position |
-| Small fragments were copied many times, although the manual said once. A run below 3 MiB was merged again after every few arrivals | The table below | A number of adjacent fragments must also make a run long. [The store's README](../internal/storage/blobstore/README.md#ordering) has the current rule |
+| Small fragments were copied many times, although the manual said once. A run below 3 MiB was merged again after every few arrivals | The table below | A number of adjacent fragments must also make a run long. [The store's README](../internal/storage/blobstore/diskstore/README.md#ordering) has the current rule |
 
 Copies per fragment with the limit of 3 MiB alone. This is a **simulation** of the planner, with one seed and 1,000 fragments in a bucket. Every plan ended.
 
@@ -20,7 +20,7 @@ Copies per fragment with the limit of 3 MiB alone. This is a **simulation** of t
 
 ## Checked without a finding
 
-The tests are in `internal/storage/blobstore/ordering_faults_test.go`. Each failed with the mutation beside it.
+The tests are in `internal/storage/blobstore/diskstore/ordering_faults_test.go`. Each failed with the mutation beside it.
 
 | Fault | Test | Mutation |
 | --- | --- | --- |

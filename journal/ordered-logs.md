@@ -17,7 +17,7 @@ and a source loads adjacent records with one seek. Nothing made them adjacent.
 
 ## The design
 
-[The store's README](../internal/storage/blobstore/README.md#ordering) has the rules. These differ from the prototype:
+[The store's README](../internal/storage/blobstore/diskstore/README.md#ordering) has the rules. These differ from the prototype:
 
 - **The survey measures what a repair would pay.** It sorts the bucket's index entries as repair does, and counts the seeks. So it needs no rounds, and it finds any disorder, whatever wrote it.
 - **A move is a replacement, with a drop of the source.** The prototype used compaction's step, which logs none. The source is erased before the next checkpoint, so a replay that skips a corrupt copy counted the erased source as a fragment.

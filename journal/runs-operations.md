@@ -7,7 +7,7 @@ Each section was a part of a manual page. All were measured on release 0.1.0, or
 AMD EPYC guest, ext4, pinned to 4 cores of a heavily shared machine. Files were in the page cache, so times exclude
 disk latency; reads are counted as read system calls, each of which would be a disk read on a cold page cache.
 
-`go test ./internal/storage/blobstore -run '^$' -bench 'Scale$' -benchtime 1x -v -timeout 0` fills a node with 16-byte fragments,
+`go test ./internal/storage/blobstore/diskstore -run '^$' -bench 'Scale$' -benchtime 1x -v -timeout 0` fills a node with 16-byte fragments,
 exits without closing it 60,000 records after a checkpoint, and restarts it three times for a million uniform reads each.
 
 | Records | 34 million |
@@ -23,7 +23,7 @@ exits without closing it 60,000 records after a checkpoint, and restarts it thre
 A restart costs about one index read per replayed record (65,000 at 34 million), so it depends on the tail and not on the library.
 At the design's 6.5 fragments per second and node, a tail holds about 400.
 
-`go test ./internal/storage/blobstore -run '^$' -bench 'Read|Put|Open' -count 3`, with 100,000 fragments and 5,000 replicas:
+`go test ./internal/storage/blobstore/diskstore -run '^$' -bench 'Read|Put|Open' -count 3`, with 100,000 fragments and 5,000 replicas:
 
 | Operation | Index in memory | Index in Pebble |
 | --- | --- | --- |

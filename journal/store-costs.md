@@ -8,7 +8,7 @@ Times are from a shared AMD EPYC guest, on cores of their own but with heavy wor
 
 ## Reads
 
-`go test ./internal/storage/blobstore -run '^$' -bench Read`, on tmpfs. The benchmark's small heap makes collections more frequent than in a node, which flatters the gain.
+`go test ./internal/storage/blobstore/diskstore -run '^$' -bench Read`, on tmpfs. The benchmark's small heap makes collections more frequent than in a node, which flatters the gain.
 
 | µs per read | Before | Pooled buffers, and one system call |
 | --- | --- | --- |

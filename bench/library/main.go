@@ -30,6 +30,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 )
 
 const (
@@ -147,12 +148,12 @@ func (library *generator) storeVideos(nodePattern string, first, end int) (err e
 	return nil
 }
 
-func (library *generator) openStore(nodeName string) (*blobstore.DiskStore, error) {
+func (library *generator) openStore(nodeName string) (*diskstore.DiskStore, error) {
 	configuration, err := loadConfiguration(library.directory, nodeName)
 	if err != nil {
 		return nil, err
 	}
-	return blobstore.Open(blobstore.Options{
+	return diskstore.Open(diskstore.Options{
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		ClusterID: library.clusterMap.ClusterID, NodeName: nodeName,
 	})

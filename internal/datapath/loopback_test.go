@@ -23,6 +23,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -122,13 +123,13 @@ func (cluster *loopbackCluster) getHolder(slot int) *Node {
 }
 
 func createStore(t testing.TB, directory string) blobstore.Store {
-	options := blobstore.Options{
+	options := diskstore.Options{
 		FastDirectories: []string{filepath.Join(directory, "fast")}, CapacityDirectories: []string{filepath.Join(directory, "capacity")},
 		ClusterID: "test", NodeName: filepath.Base(directory), AllowsAnyFileSystem: true, Logger: slog.New(slog.DiscardHandler),
 	}
-	_, err := blobstore.Format(options)
+	_, err := diskstore.Format(options)
 	testsupport.RequireSuccess(t, err)
-	store, err := blobstore.Open(options)
+	store, err := diskstore.Open(options)
 	testsupport.RequireSuccess(t, err)
 	t.Cleanup(func() { testsupport.RequireSuccess(t, store.Close()) })
 	testsupport.RequireSuccess(t, localstore.MarkNew(store))

@@ -14,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
-	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 )
 
 // CheckConfiguration returns the error that the configuration, or a file that it names, would cause at a start with options.
@@ -70,14 +70,14 @@ func checkStorage(configuration config.Config, options RunOptions) error {
 	if err != nil {
 		return err
 	}
-	storeOptions := blobstore.Options{
+	storeOptions := diskstore.Options{
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name,
 	}
-	if err := blobstore.CheckDirectories(storeOptions); err != nil || options.Initialize || options.Replace || options.FormatEmpty {
+	if err := diskstore.CheckDirectories(storeOptions); err != nil || options.Initialize || options.Replace || options.FormatEmpty {
 		return err
 	}
-	return blobstore.CheckIdentities(storeOptions)
+	return diskstore.CheckIdentities(storeOptions)
 }
 
 // loadCredentials first checks that the required settings are present, and last that they agree with the map.

@@ -9,6 +9,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -28,7 +29,7 @@ func TestCheckComparesVolumesWithMapFile(t *testing.T) {
 	}
 	expectResult("own", RunOptions{Initialize: true}, nil)
 	expectResult("own", RunOptions{}, blobstore.ErrUnformatted)
-	_, err := blobstore.Format(blobstore.Options{
+	_, err := diskstore.Format(diskstore.Options{
 		CapacityDirectories: configuration.Storage.CapacityDirectories, ClusterID: "own", NodeName: configuration.Name, AllowsAnyFileSystem: true,
 	})
 	testsupport.RequireSuccess(t, err)

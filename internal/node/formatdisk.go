@@ -8,7 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/diskfault"
-	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 )
 
 // FormatDisk formats one empty storage directory of a node, which may be running. That node then opens it in place
@@ -21,7 +21,7 @@ func FormatDisk(configuration config.Config, directory string) error {
 	if directory, err = filepath.Abs(directory); err != nil {
 		return err
 	}
-	options := blobstore.Options{
+	options := diskstore.Options{
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, FormatVersion: bootstrapMap.FormatVersion,
 		AllowsAnyFileSystem: os.Getenv(diskfault.ControlFileVariable) != "",
 	}
@@ -34,7 +34,7 @@ func FormatDisk(configuration config.Config, directory string) error {
 	default:
 		return fmt.Errorf("directory=%q is not one of this node's storage directories=%q", directory, slices.Concat(storage.FastDirectories, storage.CapacityDirectories))
 	}
-	formattedCount, err := blobstore.Format(options)
+	formattedCount, err := diskstore.Format(options)
 	if err == nil && formattedCount == 0 {
 		return fmt.Errorf("directory=%q is already formatted: mount the new, empty disk there first", directory)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 )
 
 func TestOnlyDisksThatAnotherProcessMayHaveLoseTheirIdentity(t *testing.T) {
@@ -28,7 +29,7 @@ func TestOnlyDisksThatAnotherProcessMayHaveLoseTheirIdentity(t *testing.T) {
 			t.Parallel()
 			fixture := newStorageFixture(t)
 			start := func(options RunOptions) (identity []byte) {
-				fixture.withStore(func(store *blobstore.DiskStore) {
+				fixture.withStore(func(store *diskstore.DiskStore) {
 					fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options))
 					var err error
 					identity, err = store.GetValue(blobstore.IdentityValueName)
@@ -43,7 +44,7 @@ func TestOnlyDisksThatAnotherProcessMayHaveLoseTheirIdentity(t *testing.T) {
 			options := RunOptions{Replace: testCase.isReplace}
 			fixture.requireSuccess(formatStore(fixture.options, options))
 			if testCase.isInterrupted {
-				fixture.withStore(func(*blobstore.DiskStore) {})
+				fixture.withStore(func(*diskstore.DiskStore) {})
 			}
 			if actual := start(options); original == nil || bytes.Equal(actual, original) != testCase.expectedIsKept {
 				t.Errorf("identity=%s was %s, expectedIsKept=%t", actual, original, testCase.expectedIsKept)

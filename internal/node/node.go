@@ -32,7 +32,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/scheduling"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/platform/tlscipher"
-	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -56,7 +56,7 @@ type process struct {
 	configuration config.Config
 	logger        *slog.Logger
 	logLevel      slog.LevelVar
-	store         *blobstore.DiskStore
+	store         *diskstore.DiskStore
 	scheduling    scheduling.Monitor
 	metrics       *prometheus.Registry
 	credentials   *secrets.Credentials

@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskfault"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 )
 
 // birthTimesName is the value in which release 0.2.0 keeps the birth time of each volume's identity file, as
@@ -21,7 +22,7 @@ const birthTimesName = "birth-times-1"
 
 // openStore formats what options allow, and opens the store. An empty directory is never formatted
 // unasked: it may be an unmounted disk, and a node must not vote with records that it has lost.
-func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, error) {
+func (process *process) openStore(options RunOptions) (*diskstore.DiskStore, error) {
 	configuration := process.configuration
 	bootstrapMap, err := readMap(configuration.MapFile)
 	if err != nil {
@@ -31,7 +32,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err != nil {
 		return nil, err
 	}
-	storeOptions := blobstore.Options{
+	storeOptions := diskstore.Options{
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
@@ -57,7 +58,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err != nil {
 		return nil, err
 	}
-	store, err := blobstore.Open(storeOptions)
+	store, err := diskstore.Open(storeOptions)
 	if errors.Is(err, blobstore.ErrUnformatted) {
 		return nil, fmt.Errorf("%w\nMount the node's disks. If they are lost, start once with --replace; "+
 			"if the node is new, with --initialize. With --format-permit, issue a permit instead", err)
@@ -68,7 +69,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err := process.recordOrigin(store, options); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	process.metrics.MustRegister(blobstore.NewDiskCollector(store))
+	process.metrics.MustRegister(diskstore.NewDiskCollector(store))
 	go store.RunProbes()
 	return store, nil
 }
@@ -86,7 +87,7 @@ func raiseThreadLimit(volumeCount int) {
 
 // recordOrigin records what this machine knows about lost writes: the operator's flag, and whether
 // the volumes are copies. What it cannot know, its peers detect (localstore.SequenceTable).
-func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions) error {
+func (process *process) recordOrigin(store *diskstore.DiskStore, options RunOptions) error {
 	recordedBirthTimes, err := store.GetValue(birthTimesName)
 	copyMark, _ := store.GetValue(blobstore.CopiedValueName) // Only a closed store fails.
 	switch {
@@ -114,7 +115,7 @@ func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOpti
 func hasBirthTimes(directories []string, encodedBirthTimes []byte) bool {
 	for encoded := range slices.Chunk(encodedBirthTimes, 8) {
 		birthTime := int64(binary.BigEndian.Uint64(encoded))
-		if !slices.ContainsFunc(directories, func(directory string) bool { return blobstore.GetBirthTime(directory) == birthTime }) {
+		if !slices.ContainsFunc(directories, func(directory string) bool { return diskstore.GetBirthTime(directory) == birthTime }) {
 			return false
 		}
 	}
@@ -123,11 +124,11 @@ func hasBirthTimes(directories []string, encodedBirthTimes []byte) bool {
 
 // formatEmptyDirectories reports whether it has formatted one. A dead disk must not keep the node from starting on
 // its others, so a directory that cannot be formatted stays a failed volume.
-func (process *process) formatEmptyDirectories(storeOptions blobstore.Options) (hasFormatted bool, err error) {
-	if err := blobstore.CheckDirectories(storeOptions); err != nil {
+func (process *process) formatEmptyDirectories(storeOptions diskstore.Options) (hasFormatted bool, err error) {
+	if err := diskstore.CheckDirectories(storeOptions); err != nil {
 		return false, err
 	}
-	formattedCount, err := blobstore.Format(storeOptions)
+	formattedCount, err := diskstore.Format(storeOptions)
 	if err != nil {
 		process.logger.Error("cannot format a directory", "error", err)
 	}
@@ -137,9 +138,9 @@ func (process *process) formatEmptyDirectories(storeOptions blobstore.Options) (
 	return formattedCount > 0, nil
 }
 
-func formatStore(storeOptions blobstore.Options, options RunOptions) error {
+func formatStore(storeOptions diskstore.Options, options RunOptions) error {
 	if options.Initialize {
-		formattedCount, err := blobstore.CountFormatted(storeOptions)
+		formattedCount, err := diskstore.CountFormatted(storeOptions)
 		if err != nil {
 			return err
 		}
@@ -148,10 +149,10 @@ func formatStore(storeOptions blobstore.Options, options RunOptions) error {
 		}
 	}
 	if options.Initialize || options.Replace {
-		if err := blobstore.CheckDirectories(storeOptions); err != nil {
+		if err := diskstore.CheckDirectories(storeOptions); err != nil {
 			return err
 		}
-		_, err := blobstore.Format(storeOptions)
+		_, err := diskstore.Format(storeOptions)
 		return err
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
@@ -21,17 +22,17 @@ import (
 type storageFixture struct {
 	*testing.T
 	directory string
-	options   blobstore.Options
+	options   diskstore.Options
 }
 
 func newStorageFixture(t *testing.T) storageFixture {
 	directory := t.TempDir()
-	fixture := storageFixture{t, directory, blobstore.Options{
+	fixture := storageFixture{t, directory, diskstore.Options{
 		FastDirectories:     []string{filepath.Join(directory, "data/fast")},
 		CapacityDirectories: []string{filepath.Join(directory, "data/capacity")},
 	}}
 	fixture.requireSuccess(formatStore(fixture.options, RunOptions{Initialize: true}))
-	if blobstore.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {
+	if diskstore.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {
 		t.Skip("the file system records no birth times")
 	}
 	return fixture
@@ -44,9 +45,9 @@ func (fixture storageFixture) requireSuccess(err error) {
 	}
 }
 
-func (fixture storageFixture) withStore(action func(*blobstore.DiskStore)) {
+func (fixture storageFixture) withStore(action func(*diskstore.DiskStore)) {
 	time.Sleep(20 * time.Millisecond) // The kernel's file times advance once per scheduler tick.
-	store, err := blobstore.Open(fixture.options)
+	store, err := diskstore.Open(fixture.options)
 	fixture.requireSuccess(err)
 	action(store)
 	fixture.requireSuccess(store.Close())
@@ -55,7 +56,7 @@ func (fixture storageFixture) withStore(action func(*blobstore.DiskStore)) {
 
 // runNode starts and stops the node, and reports whether it still claims to have lost no write.
 func (fixture storageFixture) runNode(options RunOptions) (isOriginal bool) {
-	fixture.withStore(func(store *blobstore.DiskStore) {
+	fixture.withStore(func(store *diskstore.DiskStore) {
 		fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options))
 		groups, err := store.GetValue("groups")
 		fixture.requireSuccess(err)
@@ -66,10 +67,10 @@ func (fixture storageFixture) runNode(options RunOptions) (isOriginal bool) {
 
 // runPreviousRelease leaves the state files as release 0.2.0 does: with birthTimesName, and without their own birth times.
 func (fixture storageFixture) runPreviousRelease() {
-	fixture.withStore(func(store *blobstore.DiskStore) {
+	fixture.withStore(func(store *diskstore.DiskStore) {
 		var birthTimes []byte
 		for _, directory := range store.ListHealthyDirectories() {
-			birthTimes = binary.BigEndian.AppendUint64(birthTimes, uint64(blobstore.GetBirthTime(directory)))
+			birthTimes = binary.BigEndian.AppendUint64(birthTimes, uint64(diskstore.GetBirthTime(directory)))
 		}
 		fixture.requireSuccess(store.SetValue(birthTimesName, birthTimes))
 		for _, directory := range store.ListHealthyDirectories() {
@@ -111,9 +112,9 @@ func TestCopiedDirectoriesAreDetected(t *testing.T) {
 				case rollBack:
 					fixture.runPreviousRelease()
 				case "write":
-					fixture.withStore(func(store *blobstore.DiskStore) { fixture.requireSuccess(store.SetValue("sequences", []byte("{}"))) })
+					fixture.withStore(func(store *diskstore.DiskStore) { fixture.requireSuccess(store.SetValue("sequences", []byte("{}"))) })
 				case "delete":
-					fixture.withStore(func(store *blobstore.DiskStore) {
+					fixture.withStore(func(store *diskstore.DiskStore) {
 						storetest.PutRecords(t, store, storetest.NewRecord(int(store.GetUsage().TombstoneCount), blobstore.KindTombstone, 0))
 					})
 				default:

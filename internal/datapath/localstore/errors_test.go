@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -23,10 +24,10 @@ func TestDescriptorShortageIsNoDiskFailure(t *testing.T) {
 		}
 		return nil
 	}))
-	options := blobstore.Options{CapacityDirectories: []string{"/data"}, ClusterID: "cluster", NodeName: "node", FileSystem: fileSystem}
-	_, err := blobstore.Format(options)
+	options := diskstore.Options{CapacityDirectories: []string{"/data"}, ClusterID: "cluster", NodeName: "node", FileSystem: fileSystem}
+	_, err := diskstore.Format(options)
 	storetest.ExpectError(t, err, nil)
-	blobs, err := blobstore.Open(options)
+	blobs, err := diskstore.Open(options)
 	storetest.ExpectError(t, err, nil)
 	defer func() { storetest.ExpectError(t, blobs.Close(), nil) }()
 	local := openStore(t, blobs, placementtest.CreateMap(t, 3, 3))

@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -69,10 +70,10 @@ func TestFailedSaveOfGroupTableIsRepeated(t *testing.T) {
 
 func TestLargestGroupTableIsSaved(t *testing.T) {
 	const groupCount = 1 << 16
-	options := blobstore.Options{CapacityDirectories: []string{"/data"}, ClusterID: "cluster", NodeName: "node", FileSystem: vfs.NewMem()}
-	_, err := blobstore.Format(options)
+	options := diskstore.Options{CapacityDirectories: []string{"/data"}, ClusterID: "cluster", NodeName: "node", FileSystem: vfs.NewMem()}
+	_, err := diskstore.Format(options)
 	storetest.ExpectError(t, err, nil)
-	blobs, err := blobstore.Open(options)
+	blobs, err := diskstore.Open(options)
 	storetest.ExpectError(t, err, nil)
 	defer blobs.Close()
 	current := placementtest.CreateMap(t, 3, 3).Clone()

@@ -1,3 +1,6 @@
+// Package blobstore defines Store, which holds the replicas, fragments, commit markers and tombstones of one node,
+// with its records, errors and named values. Package diskstore implements it on disks, package memorystore in memory
+// for simulations, and package storetest is the conformance suite of both.
 package blobstore
 
 import (
@@ -18,16 +21,6 @@ const (
 	MaxFragmentCount = 64
 	// MaxPayloadBytes bounds the payload of a record.
 	MaxPayloadBytes = 3 << 29
-	// ReturnedValueName is a value that the store sets when a volume returns with records that the other values do not
-	// describe. The caller removes it.
-	ReturnedValueName = "returned-volume"
-	// IncompleteValueName is a value that the store sets while the other values also describe a volume that has not
-	// served since the start. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
-	IncompleteValueName = "incomplete"
-	// JoinedCopyValue replaces the removal of IncompleteValueName if every such volume has joined intact, but one is a copy.
-	JoinedCopyValue = "joined-copy"
-	// LostVolumeValueName is a value that the store sets when a volume with records fails. The caller removes it.
-	LostVolumeValueName = "lost-volume"
 )
 
 var (
@@ -51,6 +44,8 @@ var (
 	ErrUnformatted = errors.New("directory is not formatted")
 	// ErrForeign reports a directory of another cluster, node, class or format version.
 	ErrForeign = errors.New("directory has another identity")
+	// ErrOpening is the Disk.Failure of a volume that will serve once it has replayed its log or rebuilt its index.
+	ErrOpening = fmt.Errorf("the volume is still opening: %w", ErrUnavailable)
 )
 
 // Kind is the type of a record.

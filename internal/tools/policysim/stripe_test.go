@@ -11,17 +11,18 @@ import (
 	"github.com/coralreel/coralreel/internal/core/head"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func TestStripeBytesEqualThoseOfDiskStore(t *testing.T) {
-	options := blobstore.Options{
+	options := diskstore.Options{
 		FastDirectories: []string{t.TempDir()}, CapacityDirectories: []string{t.TempDir()},
 		ClusterID: "cluster", NodeName: "node", AllowsAnyFileSystem: true,
 	}
-	_, err := blobstore.Format(options)
+	_, err := diskstore.Format(options)
 	testsupport.RequireSuccess(t, err)
-	store, err := blobstore.Open(options)
+	store, err := diskstore.Open(options)
 	testsupport.RequireSuccess(t, err)
 	defer store.Close()
 	getLiveBytes := func() int64 { return store.GetUsage().Fast.LiveBytes + store.GetUsage().Capacity.LiveBytes }

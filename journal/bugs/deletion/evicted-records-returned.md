@@ -10,4 +10,4 @@
 
 **Cost.** The next start compares the volumes' indexes.
 
-**Test.** `blobstore.TestUnloggedDropDoesNotReturnBesideItsTombstone`.
+**Test.** `diskstore.TestUnloggedDropDoesNotReturnBesideItsTombstone`.

@@ -27,7 +27,7 @@ also those of a volume that joins later. Nodes that have logged them do not forw
 
 **Cost.** Up to 40 KB per volume to each neighbor after a crash.
 
-**Tests.** `simulation.TestDeletionOutlivesEveryNodeThatLoggedIt` and `blobstore.TestLatestTombstonesAreListedAfterCrash`.
+**Tests.** `simulation.TestDeletionOutlivesEveryNodeThatLoggedIt` and `diskstore.TestLatestTombstonesAreListedAfterCrash`.
 
 ## The holders stay down, or had just checkpointed
 

@@ -27,7 +27,7 @@ It now starts again as soon as disk faults leave the targets short of the durabi
 
 A failed commit discarded the staged chunks, so a video above 32 MiB had no source left. A target now keeps them under their lease if its disk is full, and the gateway reads them back.
 The tombstone of the first ID would free them, so it waits until the upload has ended. Until then a listing can show that ID.
-The tests are `TestLargeUploadLeavesGroupThatIsFullAtSeal` and `blobstore.TestStagedChunksOutlastCommitOnFullDisk`. It was not run on real processes.
+The tests are `TestLargeUploadLeavesGroupThatIsFullAtSeal` and `diskstore.TestStagedChunksOutlastCommitOnFullDisk`. It was not run on real processes.
 
 One run had 2 of 120 small uploads refused at a full group. That did not repeat in 2,880 simulated uploads with three of four groups full.
 

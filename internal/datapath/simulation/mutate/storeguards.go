@@ -1,13 +1,13 @@
 package main
 
 // storeDirectory holds the disk store. The simulation does not run it, so its own tests check its guards.
-const storeDirectory = "internal/storage/blobstore/"
+const storeDirectory = "internal/storage/blobstore/diskstore/"
 
 func listStoreGuards() []guard {
 	return []guard{
 		{
 			"the store keeps a duplicate only after verifying it", storeDirectory + "reconcile.go",
-			"stored.location); err == nil {", "stored.location); err == nil || errors.Is(err, ErrCorrupt) {",
+			"stored.location); err == nil {", "stored.location); err == nil || errors.Is(err, blobstore.ErrCorrupt) {",
 			"TestReconciliationKeepsIntactCopy",
 		},
 		{
@@ -17,7 +17,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store drops no duplicate that it could not read", storeDirectory + "reconcile.go",
-			"} else if !errors.Is(err, ErrCorrupt) {", "} else if false {",
+			"} else if !errors.Is(err, blobstore.ErrCorrupt) {", "} else if false {",
 			"TestReconciliationDropsNothingThatItCannotVerify",
 		},
 		{

@@ -26,9 +26,9 @@ var errCrashed = fmt.Errorf("store has crashed: %w", blobstore.ErrUnavailable)
 
 // Options configures a Store. Its functions may be nil, and are called without locks.
 type Options struct {
-	// OnLoss is blobstore.Options.OnLoss.
+	// OnLoss is diskstore.Options.OnLoss.
 	OnLoss func(keys []blobstore.Key)
-	// OnVolumeChange is blobstore.Options.OnVolumeChange.
+	// OnVolumeChange is diskstore.Options.OnVolumeChange.
 	OnVolumeChange func()
 	// OnWrite runs before and after every write. An error before it prevents the write, and an error
 	// after it hides its success. OnWrite may block, or call Crash.

@@ -1,0 +1,154 @@
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+)
+
+// maxBadSectorCount is the number of unreadable positions above which a disk counts as dead.
+const maxBadSectorCount = 1024
+
+// errBadSector reports a range that a working disk cannot read. It is an errFileDamaged, so the record
+// counts as corrupt, and compaction of its segment finds the other records in that sector.
+var errBadSector = fmt.Errorf("bad sector: %w", errFileDamaged)
+
+// IsRangeError reports whether the cause of err can be confined to the range that was read. A buffered read returns
+// EIO for every error of the device, but a direct one returns the errno of blk_errors in Linux's block/blk-core.c.
+// The errnos of that table that are absent here describe the request, the transport or the whole device.
+func IsRangeError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{
+		syscall.EIO,
+		syscall.ENODATA,   // BLK_STS_MEDIUM
+		syscall.EILSEQ,    // BLK_STS_PROTECTION: a mismatch in T10 protection information or in dm-integrity
+		syscall.EREMOTEIO, // BLK_STS_TARGET
+		syscall.ETIMEDOUT, // BLK_STS_TIMEOUT: a drive may retry a sector for longer than the kernel waits
+		syscall.ETIME,     // BLK_STS_DURATION_LIMIT: the drive has ended those retries itself
+		syscall.EBADMSG,   // EFSBADCRC of ext4, XFS and F2FS, as in a block of the file's extent tree
+		syscall.EUCLEAN,   // their EFSCORRUPTED
+		syscall.EBADE,     // ECKSUM of ZFS. As BLK_STS_RESV_CONFLICT it also fails probeDisk.
+	}, errno)
+}
+
+// isDiskError reports whether a system call has failed for another reason than a shortage.
+func isDiskError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !isShortage(err)
+}
+
+// checkedFile is a segment, a blob or a table of the index. It returns errBadSector in place of an error
+// whose cause is a range that a working disk cannot read.
+type checkedFile struct {
+	vfs.File
+	path       string
+	badSectors *badSectorTracker
+}
+
+// ReadAt implements vfs.File.
+func (file *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if file.badSectors.monitor.ReadFromPageCache(file.File, buffer, offset) {
+		return len(buffer), nil
+	}
+	return file.readFromDisk(buffer, offset)
+}
+
+func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) {
+	byteCount, err := file.File.ReadAt(buffer, offset)
+	if isDiskError(err) {
+		return file.retryRead(buffer, offset, err)
+	}
+	return byteCount, err
+}
+
+// WriteAt implements vfs.File. The kernel reads a page before it overwrites a part of it.
+func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
+	byteCount, err := file.File.WriteAt(data, offset)
+	if IsRangeError(err) {
+		pageOffset := offset % pageBytes // After a failed append, only these bytes of the page are within the file.
+		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, errBadSector) {
+			return byteCount, readErr
+		}
+	}
+	return byteCount, err
+}
+
+func (volume *volume) wrapFile(file vfs.File, name fileName) *checkedFile {
+	return &checkedFile{file, volume.getPath(name.String()), volume.badSectors}
+}
+
+// badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
+type badSectorTracker struct {
+	directory directory
+	monitor   *diskmonitor.Monitor
+
+	mutex   sync.Mutex
+	sectors map[filePage]struct{} // the first page of each failed read; at most maxBadSectorCount
+	// tailPages has the first page of the log's tail in each of its segments. That part counts as one sector, because
+	// ext4 may return EIO for all bytes of a failed write until a remount.
+	tailPages map[string]int64
+}
+
+type filePage struct {
+	path      string
+	pageIndex int64
+}
+
+// retryRead follows a ReadAt that returned firstErr. It returns errBadSector only if
+// the disk reads another file and then fails the same read again, so a transient error costs nothing.
+func (file *checkedFile) retryRead(buffer []byte, offset int64, firstErr error) (int, error) {
+	tracker, path := file.badSectors, file.path
+	if err := tracker.probeDisk(); err != nil {
+		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, firstErr, err)
+	}
+	byteCount, err := file.File.ReadAt(buffer, offset)
+	if !IsRangeError(err) {
+		return byteCount, err
+	}
+	if probeErr := tracker.probeDisk(); probeErr != nil {
+		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, err, probeErr)
+	}
+	if !tracker.addSector(filePage{path, offset / pageBytes}) {
+		return 0, fmt.Errorf("badSectorCount exceeds %d: %w", maxBadSectorCount, err)
+	}
+	return 0, fmt.Errorf("read path=%q offset=%d length=%d: %w", path, offset, len(buffer), errBadSector)
+}
+
+// probeDisk reads the identity file from the disk, not from the page cache. It needs no free space.
+func (tracker *badSectorTracker) probeDisk() error {
+	file, err := tracker.directory.fileSystem.Open(tracker.directory.getPath(identityFileName))
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(file)
+	if err := evictPages(file); err != nil {
+		return err
+	}
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	return err
+}
+
+func (tracker *badSectorTracker) addSector(page filePage) (isWithinLimit bool) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if tailPage, hasTail := tracker.tailPages[page.path]; hasTail {
+		page.pageIndex = min(page.pageIndex, tailPage)
+	}
+	if _, isKnown := tracker.sectors[page]; !isKnown && len(tracker.sectors) == maxBadSectorCount {
+		return false
+	}
+	tracker.sectors[page] = struct{}{}
+	return true
+}
+
+func (tracker *badSectorTracker) addTail(path string, offset int64) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.tailPages[path] = offset / pageBytes
+}

@@ -1,0 +1,42 @@
+package diskstore
+
+import (
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+// A blob is durable before its link record, and is unlinked only after its replica has left the index. The removal is then
+// in a checkpoint, or in the log after the link record, or the identity file has an erasure mark. Any other missing blob is lost.
+
+// trackBlob records whether the last record that affects the replica of a video is a link to a missing blob.
+func (replayer *replayer) trackBlob(record *header) {
+	if record.action != actionVoid && (record.Kind == blobstore.KindReplica || record.Kind == blobstore.KindTombstone) && replayer.isBlobMissing != nil {
+		replayer.isBlobMissing[record.ID] = record.action == actionLink && !replayer.blobs[record.argument]
+	}
+}
+
+// findLostBlobs sets lostBlobIDs. It follows the replay, and precedes dropReplicasWithoutBlob.
+func (replayer *replayer) findLostBlobs() {
+	volume := replayer.volume
+	if replayer.isBlobMissing == nil {
+		return
+	}
+	var missingIDs []videoid.ID
+	for id, blob := range volume.index.replicas {
+		if _, isReplayed := replayer.isBlobMissing[id]; !isReplayed && blob != 0 && !replayer.blobs[blob] {
+			missingIDs = append(missingIDs, id)
+		}
+	}
+	for id, isMissing := range replayer.isBlobMissing {
+		if isMissing {
+			missingIDs = append(missingIDs, id)
+		}
+	}
+	switch _, isMarked := volume.marks.isDurable[identityFileName]; {
+	case len(missingIDs) == 0:
+	case isMarked:
+		volume.index.requireErasureMarks() // Until the next checkpoint, a replay meets the same link records.
+	case volume.checkExists(ballastFileName) == nil: // Otherwise the disk was full, and release 0.5.0 set no mark for blobs.
+		replayer.lostBlobIDs = missingIDs
+	}
+}

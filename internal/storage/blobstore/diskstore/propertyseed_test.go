@@ -1,0 +1,3 @@
+package diskstore_test
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,169 @@
+package diskstore
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// Pebble reads one block of 4 KiB for each lookup, which is a seek on a hard disk. A sweep looks videos up in the order of
+// their IDs, and reads the tables in windows that take about as long to transfer as one seek. So it reads no window twice:
+// its cost is the smaller of the number of lookups and the number of windows in the index.
+
+const (
+	sweepWindowBytes = 1 << 20
+	// maxSweepBytes holds a window of data and one of index blocks for each level of the index.
+	maxSweepBytes = 24 * sweepWindowBytes
+)
+
+// windowCache holds the windows of a database's tables while a sweep is in progress.
+type windowCache struct {
+	sweepCount atomic.Int32
+
+	mutex   sync.Mutex
+	windows []tableWindow // least recently used first
+}
+
+type tableWindow struct {
+	file   *tableFile
+	offset int64
+	data   []byte // shorter than sweepWindowBytes at the end of the file
+}
+
+// beginSweep makes the reads of tables use windows until endSweep is called.
+func (cache *windowCache) beginSweep() (endSweep func()) {
+	cache.sweepCount.Add(1)
+	return func() {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		if cache.sweepCount.Add(-1) == 0 {
+			cache.windows = nil
+		}
+	}
+}
+
+// beginSweep is windowCache.beginSweep for each healthy volume.
+func (set *volumeSet) beginSweep() (endSweep func()) {
+	var endFunctions []func()
+	for _, volume := range set.listHealthy() {
+		endFunctions = append(endFunctions, volume.index.database.windows.beginSweep())
+	}
+	return func() {
+		for _, end := range endFunctions {
+			end()
+		}
+	}
+}
+
+func (cache *windowCache) findWindow(file *tableFile, offset int64) (data []byte, isFound bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	index := slices.IndexFunc(cache.windows, func(window tableWindow) bool { return window.file == file && window.offset == offset })
+	if index < 0 {
+		return nil, false
+	}
+	window := cache.windows[index]
+	cache.windows = append(slices.Delete(cache.windows, index, index+1), window)
+	return window.data, true
+}
+
+func (cache *windowCache) addWindow(added tableWindow) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.sweepCount.Load() == 0 {
+		return
+	}
+	cache.windows = append(cache.windows, added)
+	totalBytes := 0
+	for index, window := range slices.Backward(cache.windows) {
+		if totalBytes += len(window.data); totalBytes > maxSweepBytes {
+			cache.windows = slices.Delete(cache.windows, 0, index+1)
+			return
+		}
+	}
+}
+
+// tableFile is an immutable table of the index.
+type tableFile struct {
+	*checkedFile
+	cache *windowCache
+	// hasReadError ends the use of windows, so that a bad sector affects only the blocks in it.
+	hasReadError atomic.Bool
+}
+
+// ReadAt implements vfs.File.
+func (file *tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	for copiedBytes := 0; file.cache.sweepCount.Load() > 0 && !file.hasReadError.Load(); {
+		start := offset + int64(copiedBytes)
+		data, offsetInWindow := file.loadWindow(start-start%sweepWindowBytes), int(start%sweepWindowBytes)
+		if offsetInWindow >= len(data) {
+			break
+		}
+		if copiedBytes += copy(buffer[copiedBytes:], data[offsetInWindow:]); copiedBytes == len(buffer) {
+			return copiedBytes, nil
+		}
+	}
+	return file.checkedFile.ReadAt(buffer, offset)
+}
+
+// loadWindow returns nil after an error.
+func (file *tableFile) loadWindow(offset int64) []byte {
+	if data, isFound := file.cache.findWindow(file, offset); isFound {
+		return data
+	}
+	data := make([]byte, sweepWindowBytes)
+	byteCount, err := file.File.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		file.hasReadError.Store(true)
+		return nil
+	}
+	if byteCount < len(data) {
+		data = slices.Clone(data[:byteCount])
+	}
+	file.cache.addWindow(tableWindow{file, offset, data})
+	return data
+}
+
+// bufferedFile writes a table in windows. The join of a volume waits for its checkpoints.
+type bufferedFile struct {
+	vfs.File
+	writer *bufio.Writer
+}
+
+func newBufferedFile(file vfs.File) bufferedFile {
+	return bufferedFile{file, bufio.NewWriterSize(file, sweepWindowBytes)}
+}
+
+// Write implements vfs.File.
+func (file bufferedFile) Write(data []byte) (int, error) { return file.writer.Write(data) }
+
+// Sync implements vfs.File.
+func (file bufferedFile) Sync() error {
+	if err := file.writer.Flush(); err != nil {
+		return err
+	}
+	return file.File.Sync()
+}
+
+func sortUniqueIDs(ids []videoid.ID) []videoid.ID {
+	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
+	return slices.Compact(ids)
+}
+
+// loadEntries looks ids up in ascending order. It reorders them.
+func (index *index) loadEntries(ids []videoid.ID) (entries map[videoid.ID]locations, err error) {
+	entries = map[videoid.ID]locations{}
+	for _, id := range sortUniqueIDs(ids) {
+		if entries[id], err = index.appendEntry(nil, &id); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}

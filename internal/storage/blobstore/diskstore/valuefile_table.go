@@ -1,0 +1,229 @@
+package diskstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/platform/workers"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+// fileValueTable holds the values that have their own files (see HasOwnFile). They claim nothing about the records, and
+// an older version of one is safe. So the highest generation on any volume counts, whatever the state file says.
+type fileValueTable struct {
+	mutex  sync.Mutex // guards values, each fileValue apart from its writeMutex, and the map volume.valueCopies
+	values map[string]*fileValue
+}
+
+type fileValue struct {
+	writeMutex sync.Mutex // held while the files are written; precedes every other lock
+	current    valueFile
+	// isSet means that this process has set current, so that no file of a returning volume replaces it.
+	isSet bool
+	// lastGeneration is the highest that was seen or used. A failed write may have reached a volume.
+	lastGeneration uint64
+}
+
+// valueCopy is the file of one value on one volume.
+type valueCopy struct {
+	generation atomic.Uint64 // 0 without an intact file
+	writer     workers.Latest
+}
+
+func getOrAddEntry[Entry any](entries map[string]*Entry, name string) *Entry {
+	if entries[name] == nil {
+		entries[name] = new(Entry)
+	}
+	return entries[name]
+}
+
+func (table *fileValueTable) getCopy(volume *volume, name string) *valueCopy {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return getOrAddEntry(volume.valueCopies, name)
+}
+
+func (table *fileValueTable) getCurrent(name string) valueFile {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return getOrAddEntry(table.values, name).current
+}
+
+func (table *fileValueTable) setCurrent(file valueFile) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.values[file.name].current = file
+	table.values[file.name].isSet = true
+}
+
+func (table *fileValueTable) listNames() []string {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return slices.Sorted(maps.Keys(table.values))
+}
+
+func (table *fileValueTable) lockValue(name string) (unlock func()) {
+	table.mutex.Lock()
+	entry := getOrAddEntry(table.values, name)
+	table.mutex.Unlock()
+	entry.writeMutex.Lock()
+	return entry.writeMutex.Unlock
+}
+
+func (table *fileValueTable) allocateGeneration(name string) uint64 {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	entry := table.values[name]
+	// The wall clock also exceeds the generations that only an absent volume has.
+	entry.lastGeneration = max(entry.lastGeneration+1, uint64(time.Now().UnixMicro()))
+	return entry.lastGeneration
+}
+
+func (table *fileValueTable) mergeFile(volume *volume, file valueFile) {
+	table.getCopy(volume, file.name).generation.Store(file.generation)
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	entry := getOrAddEntry(table.values, file.name)
+	entry.lastGeneration = max(entry.lastGeneration, file.generation)
+	if !entry.isSet && file.generation > entry.current.generation {
+		entry.current = file
+	}
+}
+
+// loadValueFiles reads the value files of a volume that is opening. It skips a damaged one.
+func (store *DiskStore) loadValueFiles(volume *volume) error {
+	fileNames, err := volume.fileSystem.List(volume.path)
+	if err != nil {
+		return err
+	}
+	for _, fileName := range fileNames {
+		if strings.HasSuffix(fileName, valueFileSuffix+temporarySuffix) {
+			_ = volume.removeFile(fileName) // A crash has left it. It only takes space, and the next write replaces it.
+		}
+		name, isValueFile := strings.CutSuffix(fileName, valueFileSuffix)
+		if !isValueFile || !blobstore.HasOwnFile(name) {
+			continue
+		}
+		switch file, err := volume.readValueFile(name); {
+		case err == nil:
+			store.fileValues.mergeFile(volume, file)
+		case isOutOfResources(err), errors.Is(err, blobstore.ErrForeign):
+			return fmt.Errorf("read %s: %w", fileName, err)
+		default:
+			store.logger.Warn("skipped a damaged value file", "path", volume.getPath(fileName), "error", err)
+		}
+	}
+	return nil
+}
+
+// selectTargets returns those of candidates that receive the next version of a value. A snapshot alternates between the
+// first two, so each costs one write, and the loss of a volume costs at most the last one.
+func (table *fileValueTable) selectTargets(name string, candidates []*volume) []*volume {
+	if !blobstore.IsSnapshot(name) || len(candidates) < 2 {
+		return candidates
+	}
+	firstGeneration := table.getCopy(candidates[0], name).generation.Load()
+	secondGeneration := table.getCopy(candidates[1], name).generation.Load()
+	switch {
+	case firstGeneration == 0 && secondGeneration == 0:
+		return candidates[:2]
+	case firstGeneration <= secondGeneration:
+		return candidates[:1]
+	default:
+		return candidates[1:2]
+	}
+}
+
+// writeCopies writes file to all targets at once, and succeeds if one has fsynced it. A stalled target gets the last
+// write once it recovers.
+func (table *fileValueTable) writeCopies(file valueFile, targets []*volume) error {
+	encodeOnce := sync.OnceValue(file.encodeContent)
+	writeErrs, completions := make([]error, len(targets)), make([]<-chan struct{}, len(targets))
+	for index, volume := range targets {
+		stored := table.getCopy(volume, file.name)
+		completions[index] = stored.writer.Submit(func() {
+			writeErrs[index] = volume.writeValueFile(file.name, encodeOnce())
+			if writeErrs[index] == nil {
+				stored.generation.Store(file.generation)
+			}
+		})
+	}
+	var results []error
+	for index, volume := range targets {
+		err := diskmonitor.WaitUnlessStalled(completions[index], volume.checkWritable)
+		if err == nil {
+			err = writeErrs[index]
+		}
+		results = append(results, err)
+	}
+	if slices.Contains(results, nil) {
+		return nil
+	}
+	return cmp.Or(results...)
+}
+
+// getFileValue prefers the state file, which has the value only if it was written after the value's own files.
+func (store *DiskStore) getFileValue(name string) []byte {
+	if value := store.state.document.Load().Values[name]; value != nil {
+		return value
+	}
+	if value := store.fileValues.getCurrent(name).value; len(value) > 0 {
+		return value
+	}
+	return nil
+}
+
+// setFileValueLocked needs lockValue.
+func (store *DiskStore) setFileValueLocked(name string, value []byte) error {
+	if len(value) > maxFileValueBytes {
+		return fmt.Errorf("%w: sizeBytes=%d maxSizeBytes=%d", blobstore.ErrInvalid, len(value), maxFileValueBytes)
+	}
+	if err := store.writeFileValue(valueFile{name, store.fileValues.allocateGeneration(name), slices.Clone(value)}); err != nil {
+		return err
+	}
+	if store.state.document.Load().Values[name] == nil {
+		return nil
+	}
+	return store.setStateValue(name, nil)
+}
+
+// writeFileValue makes file current once a volume has it.
+func (store *DiskStore) writeFileValue(file valueFile) error {
+	set, err := store.getVolumes()
+	if err != nil {
+		return err
+	}
+	err = errNoVolume
+	for candidates := set.listHealthy(); len(candidates) > 0; {
+		targets := slices.Clone(store.fileValues.selectTargets(file.name, candidates))
+		err = store.fileValues.writeCopies(file, targets)
+		if err == nil {
+			store.fileValues.setCurrent(file)
+			break
+		}
+		candidates = slices.DeleteFunc(candidates, func(volume *volume) bool { return slices.Contains(targets, volume) })
+	}
+	return err
+}
+
+// repairValueFiles copies each value but the snapshots to the volumes that lack its current version.
+func (store *DiskStore) repairValueFiles() {
+	table := &store.fileValues
+	for _, name := range slices.DeleteFunc(table.listNames(), blobstore.IsSnapshot) {
+		unlock := table.lockValue(name)
+		file := table.getCurrent(name)
+		targets := slices.DeleteFunc(store.volumes.Load().listHealthy(), func(volume *volume) bool {
+			return file.generation == 0 || table.getCopy(volume, name).generation.Load() == file.generation
+		})
+		_ = table.writeCopies(file, targets) // The next write of the value, or the next start, repeats it.
+		unlock()
+	}
+}

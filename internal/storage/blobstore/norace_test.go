@@ -1,5 +1,0 @@
-//go:build !race
-
-package blobstore_test
-
-const isRaceBuild = false
