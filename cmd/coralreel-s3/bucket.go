@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/protocol"
 )
 
@@ -64,7 +65,7 @@ func parseRedirectTarget(argument string) (string, error) {
 	}
 }
 
-func findBucket(ctx context.Context, names *index.Index, argument string) (*index.Bucket, error) {
+func findBucket(ctx context.Context, names *index.Index, argument string) (*model.Bucket, error) {
 	bucket, err := names.GetBucket(ctx, parseBucketName(argument))
 	if err != nil {
 		return nil, fmt.Errorf("bucket=%q: %w", argument, err)
@@ -83,7 +84,7 @@ func newUsageCommand(flags *globalFlags) *cobra.Command {
 	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
 		buckets, err := names.ListBuckets(command.Context())
 		if len(arguments) == 1 {
-			buckets = make([]*index.Bucket, 1)
+			buckets = make([]*model.Bucket, 1)
 			buckets[0], err = findBucket(command.Context(), names, arguments[0])
 		}
 		if err != nil {
@@ -119,11 +120,11 @@ func newReadKeyCommand(flags *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		values := index.BucketSettings{ReadKeys: bucket.ReadKeys}
+		values := model.BucketSettings{ReadKeys: bucket.ReadKeys}
 		if *shouldRotate {
 			values.ReadKeys = access.GenerateReadKeys()
-			update := &index.UpdateBucket{Name: bucket.Name, Fields: index.FieldReadKeys, Settings: values}
-			if _, err := names.Submit(command.Context(), index.Request{UpdateBucket: update}); err != nil {
+			update := &model.UpdateBucket{Name: bucket.Name, Fields: model.FieldReadKeys, Settings: values}
+			if _, err := names.Submit(command.Context(), model.Request{UpdateBucket: update}); err != nil {
 				return err
 			}
 		}
@@ -183,12 +184,12 @@ func newRedirectCommand(flags *globalFlags) *cobra.Command {
 	return flags.setIndexAction(
 		command,
 		func(command *cobra.Command, arguments []string, names *index.Index) (err error) {
-			update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldRedirectURL}
+			update := &model.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: model.FieldRedirectURL}
 			update.Settings.RedirectURL, err = parseRedirectTarget(arguments[1])
 			if err != nil {
 				return commandline.NewUsageError("%w", err)
 			}
-			_, err = names.Submit(command.Context(), index.Request{UpdateBucket: update})
+			_, err = names.Submit(command.Context(), model.Request{UpdateBucket: update})
 			return err
 		},
 	)
@@ -206,7 +207,7 @@ overwrite, a delete, or a change of the policy or the read key for that long.`,
 		Args:    cobra.ExactArgs(2),
 	}
 	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
-		update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldStaleSeconds}
+		update := &model.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: model.FieldStaleSeconds}
 		if text := strings.TrimSpace(arguments[1]); !strings.EqualFold(text, "off") {
 			duration, err := config.ParseDuration(text)
 			if err != nil || duration > 24*time.Hour {
@@ -214,7 +215,7 @@ overwrite, a delete, or a change of the policy or the read key for that long.`,
 			}
 			update.Settings.StaleSeconds = int64(duration / time.Second)
 		}
-		_, err := names.Submit(command.Context(), index.Request{UpdateBucket: update})
+		_, err := names.Submit(command.Context(), model.Request{UpdateBucket: update})
 		return err
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/commandline"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const accessKeyLength = 20
@@ -62,14 +63,14 @@ func newKeyCreateCommand(flags *globalFlags) *cobra.Command {
 	description := command.Flags().String("description", "", "`TEXT` that 'key list' shows")
 	printResult := addResultPrinter(command)
 	return flags.setIndexAction(command, func(command *cobra.Command, _ []string, names *index.Index) error {
-		key := index.AccessKey{
+		key := model.AccessKey{
 			ID:          rand.Text()[:accessKeyLength],
 			Secret:      rand.Text() + rand.Text(),
 			Description: *description,
 		}
 		if _, err := names.Submit(
 			command.Context(),
-			index.Request{CreateAccessKey: &index.CreateAccessKey{AccessKey: key}},
+			model.Request{CreateAccessKey: &model.CreateAccessKey{AccessKey: key}},
 		); err != nil {
 			return err
 		}
@@ -166,7 +167,7 @@ func newKeyRevokeCommand(flags *globalFlags) *cobra.Command {
 
 // deleteAccessKey removes the grants even of a key that is gone, so that an interrupted call can be repeated.
 func deleteAccessKey(ctx context.Context, names *index.Index, accessKeyID string) error {
-	_, deletionErr := names.Submit(ctx, index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: accessKeyID}})
+	_, deletionErr := names.Submit(ctx, model.Request{DeleteAccessKey: &model.DeleteAccessKey{ID: accessKeyID}})
 	buckets, err := names.ListBuckets(ctx)
 	removalErr := access.Accounts{Index: names}.RemoveGrantsFromBuckets(ctx, accessKeyID, buckets)
 	return errors.Join(deletionErr, err, removalErr)

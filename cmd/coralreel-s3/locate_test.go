@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
@@ -42,17 +43,17 @@ func TestLocatePrintsTheVideosOfAnObject(t *testing.T) {
 	testsupport.RequireSuccess(t, err)
 
 	first, second := cluster.AddVideo([]byte("first"), videoid.ContentTypeS3Extent), cluster.AddVideo([]byte("second"), videoid.ContentTypeS3Extent)
-	inline := index.Extent{Inline: []byte("end"), SizeBytes: 3}
-	newPut := func(key string, sizeBytes int64, extents ...index.Extent) index.Request {
-		object := index.Object{Summary: index.Summary{SizeBytes: sizeBytes}, Content: index.Content{Extents: extents}}
-		return index.Request{PutObject: &index.PutObject{Bucket: "videos", Key: key, Object: object}}
+	inline := model.Extent{Inline: []byte("end"), SizeBytes: 3}
+	newPut := func(key string, sizeBytes int64, extents ...model.Extent) model.Request {
+		object := model.Object{Summary: model.Summary{SizeBytes: sizeBytes}, Content: model.Content{Extents: extents}}
+		return model.Request{PutObject: &model.PutObject{Bucket: "videos", Key: key, Object: object}}
 	}
 	command := &cobra.Command{}
 	command.SetContext(t.Context())
 	testsupport.RequireSuccess(t, (&globalFlags{configPath: configPath}).runWithIndex(command, func(names *index.Index) error {
-		for _, request := range []index.Request{
-			{CreateBucket: &index.CreateBucket{Name: "videos"}},
-			newPut("v/a b.mp4", 14, index.Extent{VideoID: first, SizeBytes: 5}, index.Extent{VideoID: second, SizeBytes: 6}, inline),
+		for _, request := range []model.Request{
+			{CreateBucket: &model.CreateBucket{Name: "videos"}},
+			newPut("v/a b.mp4", 14, model.Extent{VideoID: first, SizeBytes: 5}, model.Extent{VideoID: second, SizeBytes: 6}, inline),
 			newPut("small", 3, inline),
 		} {
 			if _, err := names.Submit(t.Context(), request); err != nil {

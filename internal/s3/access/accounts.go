@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // Accounts presents the access keys of the index to versitygw, which authenticates the root key itself.
@@ -23,7 +24,7 @@ type Accounts struct {
 // GetUserAccount returns an account that has no rights until a bucket policy names it.
 func (a Accounts) GetUserAccount(accessKeyID string) (auth.Account, error) {
 	key, err := a.Index.GetAccessKey(context.Background(), accessKeyID)
-	if errors.Is(err, index.ErrNoSuchAccessKey) {
+	if errors.Is(err, model.ErrNoSuchAccessKey) {
 		return auth.Account{}, auth.ErrNoSuchUser
 	}
 	if err != nil {

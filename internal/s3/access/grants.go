@@ -14,7 +14,7 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3err"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // maxEditAttempts bounds the attempts to edit a policy that others change meanwhile.
@@ -169,11 +169,11 @@ func replaceStatements(bucketName string, document []byte, isRemoved func(id str
 }
 
 // RemoveGrantsFromBuckets continues after an error, and returns the first. A bucket that is deleted has no grants.
-func (a Accounts) RemoveGrantsFromBuckets(ctx context.Context, accessKeyID string, buckets []*index.Bucket) error {
+func (a Accounts) RemoveGrantsFromBuckets(ctx context.Context, accessKeyID string, buckets []*model.Bucket) error {
 	var firstErr error
 	for _, bucket := range buckets {
 		_, err := a.RemoveGrants(ctx, accessKeyID, bucket.Name)
-		if !errors.Is(err, index.ErrNoSuchBucket) && !errors.Is(err, ErrNoGrant) {
+		if !errors.Is(err, model.ErrNoSuchBucket) && !errors.Is(err, ErrNoGrant) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}
@@ -184,7 +184,7 @@ func (a Accounts) RemoveGrantsFromBuckets(ctx context.Context, accessKeyID strin
 func (a Accounts) editPolicy(ctx context.Context, bucketName string, edit func([]byte) ([]byte, error)) (err error) {
 	for range maxEditAttempts {
 		err = a.attemptEdit(ctx, bucketName, edit)
-		if !errors.Is(err, index.ErrPreconditionFailed) {
+		if !errors.Is(err, model.ErrPreconditionFailed) {
 			break
 		}
 	}
@@ -199,11 +199,11 @@ func (a Accounts) attemptEdit(ctx context.Context, bucketName string, edit func(
 	if err != nil {
 		return err
 	}
-	update := &index.UpdateBucket{Name: bucketName, Fields: index.FieldPolicy, IfPolicy: new(string(bucket.Policy))}
+	update := &model.UpdateBucket{Name: bucketName, Fields: model.FieldPolicy, IfPolicy: new(string(bucket.Policy))}
 	update.Settings.Policy, err = edit(bucket.Policy)
 	if err != nil || bytes.Equal(update.Settings.Policy, bucket.Policy) {
 		return err
 	}
-	_, err = a.Index.Submit(ctx, index.Request{UpdateBucket: update})
+	_, err = a.Index.Submit(ctx, model.Request{UpdateBucket: update})
 	return err
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -61,13 +61,13 @@ func (n *mockNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), nil
 }
 
-func (n *mockNode) addExtent(sizeBytes int) index.Extent {
+func (n *mockNode) addExtent(sizeBytes int) model.Extent {
 	id, content := videotest.GenerateVideo(uint64(len(n.contents)), 0, sizeBytes)
 	n.contents[id.String()] = content
-	return index.Extent{VideoID: id.String(), SizeBytes: int64(sizeBytes)}
+	return model.Extent{VideoID: id.String(), SizeBytes: int64(sizeBytes)}
 }
 
-func (n *mockNode) checkRange(offset, length int64, extents ...index.Extent) {
+func (n *mockNode) checkRange(offset, length int64, extents ...model.Extent) {
 	var content []byte
 	for _, extent := range extents {
 		content = append(content, n.contents[extent.VideoID]...)
@@ -85,7 +85,7 @@ func (n *mockNode) checkRange(offset, length int64, extents ...index.Extent) {
 func TestRangesEqualTheContentInEveryStateOfTheCache(t *testing.T) {
 	const capacityBytes = 1 << 20
 	runWithNode(t, capacityBytes, func(n *mockNode) {
-		extents := []index.Extent{n.addExtent(700_000), n.addExtent(5000), n.addExtent(2 * videoid.ChunkBytes)}
+		extents := []model.Extent{n.addExtent(700_000), n.addExtent(5000), n.addExtent(2 * videoid.ChunkBytes)}
 		const sizeBytes = 705_000 + 2*videoid.ChunkBytes
 		random := rand.New(rand.NewPCG(1, 2))
 		peakBytes := int64(0)
@@ -126,7 +126,7 @@ func TestNodeSeesAPopularVideoOncePerLifetime(t *testing.T) {
 		delete(n.contents, extent.VideoID)
 		// As after a suspension of the machine, no timer has run.
 		n.store.cache.clock.GetWallOffset = func() time.Duration { return chunkLifetime }
-		if _, err := n.store.OpenRange([]index.Extent{extent}, 0, 1); !errors.Is(err, client.ErrDeleted) {
+		if _, err := n.store.OpenRange([]model.Extent{extent}, 0, 1); !errors.Is(err, client.ErrDeleted) {
 			n.Errorf("err=%v after the deletion", err)
 		}
 	})
@@ -141,7 +141,7 @@ func TestWaitingDownloadPinsNoChunk(t *testing.T) {
 	for _, isZeroCopy := range []bool{false, true} {
 		for blockedIndex := range 4 {
 			runWithNode(t, 64<<20, func(n *mockNode) {
-				extents := []index.Extent{n.addExtent(2 * videoid.ChunkBytes), n.addExtent(2 * videoid.ChunkBytes)}
+				extents := []model.Extent{n.addExtent(2 * videoid.ChunkBytes), n.addExtent(2 * videoid.ChunkBytes)}
 				for range 2 {
 					n.checkRange(0, 4*videoid.ChunkBytes, extents...)
 				}

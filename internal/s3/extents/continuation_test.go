@@ -13,7 +13,7 @@ import (
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -41,7 +41,7 @@ func TestOverloadRefusesOnlyTheFirstExtent(t *testing.T) {
 		store, err := NewStore(Options{Client: storeClient})
 		testsupport.RequireSuccess(t, err)
 		defer store.Close()
-		var extents []index.Extent
+		var extents []model.Extent
 		var expected []byte
 		for _, chunkCount := range []int{8, 8, 1} {
 			extent := node.addExtent(chunkCount * videoid.ChunkBytes)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -13,7 +13,7 @@ import (
 type extentReader struct {
 	store  *Store
 	ctx    context.Context
-	extent index.Extent
+	extent model.Extent
 	id     videoid.ID
 	// The range [offset, end) is not loaded yet.
 	offset int64

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -32,7 +32,7 @@ type Reader struct {
 	isCounted bool // in Store.downloads
 
 	// The part of the range that is not opened yet starts at offset within extents.
-	extents        []index.Extent
+	extents        []model.Extent
 	offset         int64
 	unopenedBytes  int64
 	hasTakenExtent bool
@@ -42,7 +42,7 @@ type Reader struct {
 }
 
 // OpenRange returns once the first chunk of the range is verified. The range must be within extents.
-func (s *Store) OpenRange(extents []index.Extent, offset, length int64) (*Reader, error) {
+func (s *Store) OpenRange(extents []model.Extent, offset, length int64) (*Reader, error) {
 	r := &Reader{
 		store:         s,
 		extents:       extents,

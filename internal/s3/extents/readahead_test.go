@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -39,7 +39,7 @@ func runWithColdObject(t *testing.T, runTest func(t *testing.T, node *coldNode, 
 		node.store, err = NewStore(Options{Client: storeClient})
 		testsupport.RequireSuccess(t, err)
 		defer node.store.Close()
-		var parts []index.Extent
+		var parts []model.Extent
 		var content []byte
 		for range coldPartCount {
 			part := node.addExtent(coldPartBytes)

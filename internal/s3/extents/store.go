@@ -17,7 +17,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -127,14 +127,14 @@ func (s *Store) WaitForSpareDownload(timeout time.Duration) bool {
 }
 
 // FindNode returns the URL of a healthy node, preferably one that stores extent.
-func (s *Store) FindNode(extent index.Extent) (string, error) {
+func (s *Store) FindNode(extent model.Extent) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), findNodeTimeout)
 	defer cancel()
 	return s.client.FindEndpoint(ctx, extent.VideoID)
 }
 
 // DeleteVideos deletes extents that were never submitted to the index. After a failure or in a pause, fsck finds them.
-func (s *Store) DeleteVideos(extents []index.Extent) {
+func (s *Store) DeleteVideos(extents []model.Extent) {
 	if s.isCollectionPaused != nil && s.isCollectionPaused() {
 		return
 	}
@@ -142,11 +142,11 @@ func (s *Store) DeleteVideos(extents []index.Extent) {
 }
 
 // DemoteVideos moves extents to the cold tier. After a failure, the tiering policy does so later.
-func (s *Store) DemoteVideos(extents []index.Extent) {
+func (s *Store) DemoteVideos(extents []model.Extent) {
 	s.changeVideos(extents, s.client.Demote, "an extent of the class STANDARD_IA stays hot until the policy demotes it")
 }
 
-func (s *Store) changeVideos(extents []index.Extent, change func(context.Context, string) error, warning string) {
+func (s *Store) changeVideos(extents []model.Extent, change func(context.Context, string) error, warning string) {
 	ctx, cancel := context.WithTimeout(context.Background(), changeTimeout)
 	defer cancel()
 	var changes errgroup.Group

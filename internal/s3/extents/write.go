@@ -14,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -41,13 +41,13 @@ type bodyWriter struct {
 
 	ctx     context.Context // ends when an upload fails
 	uploads *errgroup.Group
-	extents []*index.Extent // each is written by its upload
+	extents []*model.Extent // each is written by its upload
 }
 
 // WriteBody stores body, and returns its extents once they are durable and, with isCold, demoted.
 // Unless body ends with io.EOF, it deletes them and returns the error of body.
 // Only the calling goroutine reads body.
-func (s *Store) WriteBody(body io.Reader, isCold bool) ([]index.Extent, error) {
+func (s *Store) WriteBody(body io.Reader, isCold bool) ([]model.Extent, error) {
 	queueing, cancel := context.WithTimeout(context.Background(), uploadQueueTimeout)
 	err := s.uploads.Acquire(queueing, 1)
 	cancel()
@@ -64,7 +64,7 @@ func (s *Store) WriteBody(body io.Reader, isCold bool) ([]index.Extent, error) {
 		err = w.writeExtent()
 	}
 	err = cmp.Or(err, w.uploads.Wait())
-	var extents []index.Extent
+	var extents []model.Extent
 	for _, extent := range w.extents {
 		extents = append(extents, *extent)
 	}
@@ -113,8 +113,8 @@ func (w *bodyWriter) writeExtent() error {
 	case !w.isAtEOF:
 		return w.streamExtent()
 	case bufferedBytes == 0:
-	case bufferedBytes <= index.MaxInlineBytes && len(w.extents) == 0:
-		w.extents = append(w.extents, &index.Extent{SizeBytes: int64(bufferedBytes), Inline: bytes.Clone(buffered)})
+	case bufferedBytes <= model.MaxInlineBytes && len(w.extents) == 0:
+		w.extents = append(w.extents, &model.Extent{SizeBytes: int64(bufferedBytes), Inline: bytes.Clone(buffered)})
 	default:
 		w.startUpload(func() (client.Video, error) { return w.store.uploadVideo(bytes.NewReader(buffered)) })
 	}
@@ -176,19 +176,19 @@ func (s *Store) uploadStream(pipe *spooledPipe) (client.Video, error) {
 }
 
 func (w *bodyWriter) startUpload(uploadExtent func() (client.Video, error)) {
-	extent := &index.Extent{}
+	extent := &model.Extent{}
 	w.extents = append(w.extents, extent)
 	w.uploads.Go(func() error {
 		video, err := uploadExtent()
 		if err != nil {
 			return err
 		}
-		*extent = index.Extent{VideoID: video.ID, SizeBytes: video.SizeBytes}
+		*extent = model.Extent{VideoID: video.ID, SizeBytes: video.SizeBytes}
 		if video.ContentType != videoid.ContentTypeS3Extent {
 			return fmt.Errorf("a node stored an extent with contentType=%q: upgrade every node", video.ContentType)
 		}
 		if w.isCold {
-			w.store.DemoteVideos([]index.Extent{*extent})
+			w.store.DemoteVideos([]model.Extent{*extent})
 		}
 		return nil
 	})

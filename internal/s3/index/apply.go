@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -56,26 +57,26 @@ func (d counterDeltas) addRow(countedRow row, sign int64) error {
 	usage := d.usages[bucketID]
 	if getKind(countedRow.Key) == kindObject {
 		usage.ObjectCount += sign
-		usage.ObjectBytes += sign * sumExtentBytes(extents)
+		usage.ObjectBytes += sign * model.SumExtentBytes(extents)
 	} else {
 		usage.PartCount += sign
-		usage.PartBytes += sign * sumExtentBytes(extents)
+		usage.PartBytes += sign * model.SumExtentBytes(extents)
 	}
 	d.usages[bucketID] = usage
 	return nil
 }
 
 // decodeExtents returns the extents of an object or a part, and nil for any other row.
-func decodeExtents(storedRow row) ([]Extent, error) {
+func decodeExtents(storedRow row) ([]model.Extent, error) {
 	switch {
 	case !storedRow.isPresent():
 		return nil, nil
 	case getKind(storedRow.Key) == kindObject:
-		var content Content
+		var content model.Content
 		err := decodeValue(storedRow.Content, &content)
 		return content.Extents, err
 	case getKind(storedRow.Key) == kindPart:
-		var part Part
+		var part model.Part
 		err := decodeValue(storedRow.Summary, &part)
 		return part.Extents, err
 	default:

@@ -3,17 +3,19 @@ package index
 import (
 	"fmt"
 	"testing"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func TestLargeChangeSetIsAppliedInParts(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		object := uploadObject(f.videos.Store, "text")
-		for range maxLoadedBytes / 4 / MaxInlineBytes {
-			object.Extents = append(object.Extents, Extent{SizeBytes: MaxInlineBytes, Inline: make([]byte, MaxInlineBytes)})
-			object.SizeBytes += MaxInlineBytes
+		for range maxLoadedBytes / 4 / model.MaxInlineBytes {
+			object.Extents = append(object.Extents, model.Extent{SizeBytes: model.MaxInlineBytes, Inline: make([]byte, model.MaxInlineBytes)})
+			object.SizeBytes += model.MaxInlineBytes
 		}
-		object.Version = f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: "0", Object: object}}, nil).Version
+		object.Version = f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: "0", Object: object}}, nil).Version
 		var changes changeSet
 		for keyIndex := range 9 {
 			if keyIndex > 0 {

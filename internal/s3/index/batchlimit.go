@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -97,15 +98,15 @@ func measurePage(ctx context.Context, q sqldb.Querier, table string, keys keyRan
 }
 
 // submitDeletions submits a DeleteObjects until the writer has evaluated each of its keys.
-func (x *Index) submitDeletions(ctx context.Context, request Request) (Result, error) {
+func (x *Index) submitDeletions(ctx context.Context, request model.Request) (model.Result, error) {
 	all := *request.DeleteObjects
 	result, err := x.submitOnce(ctx, request)
 	for err == nil && len(result.KeyRefusals) < len(all.Objects) {
-		request.DeleteObjects = &DeleteObjects{Bucket: all.Bucket, Objects: all.Objects[len(result.KeyRefusals):]}
+		request.DeleteObjects = &model.DeleteObjects{Bucket: all.Bucket, Objects: all.Objects[len(result.KeyRefusals):]}
 		refusals := result.KeyRefusals
 		result, err = x.submitOnce(ctx, request)
-		if refusal, isRefusal := errors.AsType[Refusal](err); isRefusal { // It does not apply to the earlier keys.
-			result.KeyRefusals, err = slices.Repeat([]Refusal{refusal}, len(request.DeleteObjects.Objects)), nil
+		if refusal, isRefusal := errors.AsType[model.Refusal](err); isRefusal { // It does not apply to the earlier keys.
+			result.KeyRefusals, err = slices.Repeat([]model.Refusal{refusal}, len(request.DeleteObjects.Objects)), nil
 		}
 		result.KeyRefusals = append(refusals, result.KeyRefusals...)
 	}

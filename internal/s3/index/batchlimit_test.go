@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func testLargeDeletion(t testing.TB, f *fixture) {
@@ -17,7 +19,7 @@ func testLargeDeletion(t testing.TB, f *fixture) {
 	request := buildDelete(append(keys, "kept")...)
 	request.DeleteObjects.Objects[objectCount].Condition.IfETag = "other"
 	result := f.submitRequest(request, nil)
-	requireEqual(t, "refusals", result.KeyRefusals, append(make([]Refusal, objectCount), ErrPreconditionFailed))
+	requireEqual(t, "refusals", result.KeyRefusals, append(make([]model.Refusal, objectCount), model.ErrPreconditionFailed))
 	f.requireUsage(Usage{ObjectCount: 1, ObjectBytes: 4, PartCount: 1, PartBytes: 4})
 	if batchCount := int(result.Version - previousVersion); batchCount*(maxLoadedBytes+objectBytes) < objectCount*objectBytes {
 		t.Errorf("batchCount=%d deleted objectCount=%d with objectBytes=%d", batchCount, objectCount, objectBytes)
@@ -32,12 +34,12 @@ func testLargeDeletion(t testing.TB, f *fixture) {
 
 // putLargeObjects returns the keys of objects whose rows together have about three times maxLoadedBytes.
 func (f *fixture) putLargeObjects() (keys []string, objectBytes int) {
-	object := Object{Summary: Summary{SizeBytes: MaxExtentCount}}
-	object.Extents = slices.Repeat(uploadObject(f.videos.Store, "a").Extents, MaxExtentCount)
+	object := model.Object{Summary: model.Summary{SizeBytes: model.MaxExtentCount}}
+	object.Extents = slices.Repeat(uploadObject(f.videos.Store, "a").Extents, model.MaxExtentCount)
 	objectBytes = len(encodeValue(&object.Content))
 	for keyIndex := range 10 {
 		keys = append(keys, strconv.Itoa(keyIndex))
-		f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: keys[keyIndex], Object: object}}, nil)
+		f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: keys[keyIndex], Object: object}}, nil)
 	}
 	return keys, objectBytes
 }
@@ -54,7 +56,7 @@ func testScanOfLargeObjects(t testing.TB, f *fixture) {
 		return nil
 	}))
 	requireEqual(t, "rowCount", rowCount, len(keys)+1)
-	requireEqual(t, "extentCount", f.runCheck(CheckOptions{}).ExtentCount, int64(len(keys)*MaxExtentCount+1))
+	requireEqual(t, "extentCount", f.runCheck(CheckOptions{}).ExtentCount, int64(len(keys)*model.MaxExtentCount+1))
 }
 
 func TestLargeDeletionWaitsForTheCachesOnce(t *testing.T) {

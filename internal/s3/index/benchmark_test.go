@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -111,13 +112,13 @@ func (f *fixture) preloadNames(nameCount int) {
 	}
 }
 
-func (f *fixture) buildBenchmarkObject() Object {
+func (f *fixture) buildBenchmarkObject() model.Object {
 	const sizeBytes = 8 << 20
-	return Object{
-		Summary{SizeBytes: sizeBytes, ETag: fmt.Sprintf("%034d", 0), Checksum: Checksum{"CRC64NVME", "FULL_OBJECT", "AAAAAAAAAAA="}},
-		Content{
+	return model.Object{
+		Summary: model.Summary{SizeBytes: sizeBytes, ETag: fmt.Sprintf("%034d", 0), Checksum: model.Checksum{Algorithm: "CRC64NVME", Type: "FULL_OBJECT", Value: "AAAAAAAAAAA="}},
+		Content: model.Content{
 			Headers: map[string]string{"Content-Type": "video/mp4"},
-			Extents: []Extent{{VideoID: f.videos.IssueID(videoid.ContentTypeS3Extent, sizeBytes), SizeBytes: sizeBytes}},
+			Extents: []model.Extent{{VideoID: f.videos.IssueID(videoid.ContentTypeS3Extent, sizeBytes), SizeBytes: sizeBytes}},
 		},
 	}
 }
@@ -125,7 +126,7 @@ func (f *fixture) buildBenchmarkObject() Object {
 func (f *fixture) measurePut(key string) time.Duration {
 	object := f.buildBenchmarkObject()
 	startedAt := time.Now()
-	if _, err := f.Submit(f.t.Context(), Request{PutObject: &PutObject{Bucket: testBucket, Key: key, Object: object}}); err != nil {
+	if _, err := f.Submit(f.t.Context(), model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: object}}); err != nil {
 		f.t.Error(err)
 	}
 	return time.Since(startedAt)

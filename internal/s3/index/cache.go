@@ -1,6 +1,10 @@
 package index
 
-import "time"
+import (
+	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
+)
 
 const (
 	// cacheValidity is how long after the start of a successful poll a gateway serves reads from memory.
@@ -88,7 +92,7 @@ func (c *rowCache) isUnchangedSince(rowKey string, version rowVersion) bool {
 }
 
 // addObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
-func (c *rowCache) addObject(objectRow row, object *Object, version rowVersion) {
+func (c *rowCache) addObject(objectRow row, object *model.Object, version rowVersion) {
 	if c.isCurrent(version) {
 		c.objects.addObject(objectRow, object)
 	}

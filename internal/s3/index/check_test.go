@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -37,7 +38,7 @@ func testOrphans(t testing.TB, f *fixture) {
 	requireEqual(t, "deletedOrphanCount", f.runCheck(CheckOptions{ShouldDeleteOrphans: true}).DeletedOrphanCount, 3)
 	requireEqual(t, "orphanCount", f.runCheck(CheckOptions{}).OrphanCount, 0)
 
-	f.submitRequest(lateRequest, ErrExtentExpired)
+	f.submitRequest(lateRequest, model.ErrExtentExpired)
 	requireSuccess(t, f.videos.Stat(t.Context(), nativeID))
 	f.collectAllGarbage(2)
 	f.requireEqualRebuild()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -47,15 +48,15 @@ func (f *fixture) flipLastBit(table, column, condition string) {
 	requireEqual(f.t, "rowCount", rowCount, 1)
 }
 
-func (f *fixture) requireDamagedSnapshot(request Request) {
+func (f *fixture) requireDamagedSnapshot(request model.Request) {
 	f.t.Helper()
 	_, err := loadSnapshot(f.t.Context(), f.database, []submission{{Request: request}})
 	requireError(f.t, err, ErrDamagedDatabase)
 }
 
 func testDamagedContent(t testing.TB, f *fixture) {
-	object := Object{Summary{SizeBytes: 2}, Content{Extents: []Extent{{SizeBytes: 2, Inline: []byte("hi")}}}}
-	f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: "key", Object: object}}, nil)
+	object := model.Object{Summary: model.Summary{SizeBytes: 2}, Content: model.Content{Extents: []model.Extent{{SizeBytes: 2, Inline: []byte("hi")}}}}
+	f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: "key", Object: object}}, nil)
 	f.flipLastBit("s3_rows", "content", "content IS NOT NULL")
 	_, err := f.Lookup(t.Context(), testBucket, "key")
 	requireError(t, err, ErrDamagedDatabase)
@@ -120,7 +121,7 @@ func testDamagedUsage(t testing.TB, f *fixture) {
 	f.putObject("key", "text")
 	_, err := f.database.Execute(t.Context(), "UPDATE s3_usage SET object_count = 0")
 	requireSuccess(t, err)
-	f.requireDamagedSnapshot(Request{DeleteBucket: &DeleteBucket{Name: testBucket}})
+	f.requireDamagedSnapshot(model.Request{DeleteBucket: &model.DeleteBucket{Name: testBucket}})
 }
 
 // rowRead is a read of s3_rows with a comparable result.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -45,7 +46,7 @@ func (x *Index) collectGarbage(ctx context.Context) error {
 
 // commitEmptyBatch makes every other copy of the database outdated, or fails.
 func (x *Index) commitEmptyBatch(ctx context.Context) error {
-	_, err := x.Submit(ctx, Request{Barrier: &Barrier{}})
+	_, err := x.Submit(ctx, model.Request{Barrier: &model.Barrier{}})
 	return err
 }
 
@@ -156,6 +157,6 @@ func (x *Index) IsCollectionPaused() bool { return x.getHead().getPauseEnd().Aft
 // PauseCollection keeps unreferenced videos in the store until the given time, for an export.
 // Deletions that are in progress end within a minute.
 func (x *Index) PauseCollection(ctx context.Context, until time.Time) error {
-	_, err := x.Submit(ctx, Request{Barrier: &Barrier{CollectionPausedUntilMillis: new(until.UnixMilli())}})
+	_, err := x.Submit(ctx, model.Request{Barrier: &model.Barrier{CollectionPausedUntilMillis: new(until.UnixMilli())}})
 	return err
 }

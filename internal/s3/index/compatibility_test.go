@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func testVersion1Journal(t testing.TB, f *fixture) {
@@ -52,12 +53,12 @@ func checkStoredJournal(t testing.TB, f *fixture, path string) {
 	requireEqual(t, "secret", accessKey.Secret, "secret")
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
-	requireEqual(t, "settings", bucket.BucketSettings, BucketSettings{
+	requireEqual(t, "settings", bucket.BucketSettings, model.BucketSettings{
 		Policy: []byte("policy"), CORS: []byte("cors"), ReadKeys: [][]byte{[]byte("read key")}, RedirectURL: "url",
-		Lifecycle: []LifecycleRule{{ID: "rule", Prefix: "stories/", ExpirationDays: 1, AbortUploadDays: 2}},
+		Lifecycle: []model.LifecycleRule{{ID: "rule", Prefix: "stories/", ExpirationDays: 1, AbortUploadDays: 2}},
 	})
 	uploads, err := f.ListUploads(t.Context(), testBucket, ListQuery{Limit: 1})
 	requireSuccess(t, err)
-	name := UploadName{testBucket, "upload", uploads.Entries[0].Value.ID}
-	f.submitRequest(buildCompletion(name, CompletedPart{1, "part"}), nil)
+	name := model.UploadName{Bucket: testBucket, Key: "upload", UploadID: uploads.Entries[0].Value.ID}
+	f.submitRequest(buildCompletion(name, model.CompletedPart{Number: 1, ETag: "part"}), nil)
 }

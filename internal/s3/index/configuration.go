@@ -8,14 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
 // configuration has all buckets and access keys, with their secrets decrypted. It is immutable.
 type configuration struct {
-	buckets     map[string]*Bucket
-	bucketsByID map[int64]*Bucket
-	accessKeys  map[string]*AccessKey
+	buckets     map[string]*model.Bucket
+	bucketsByID map[int64]*model.Bucket
+	accessKeys  map[string]*model.AccessKey
 }
 
 // loadConfiguration fails unless the result reflects minVersion.
@@ -25,9 +26,9 @@ func (s *storage) loadConfiguration(ctx context.Context, minVersion rowVersion) 
 		return nil, err
 	}
 	loaded := &configuration{
-		buckets:     map[string]*Bucket{},
-		bucketsByID: map[int64]*Bucket{},
-		accessKeys:  map[string]*AccessKey{},
+		buckets:     map[string]*model.Bucket{},
+		bucketsByID: map[int64]*model.Bucket{},
+		accessKeys:  map[string]*model.AccessKey{},
 	}
 	for _, storedRow := range rows {
 		addRow := loaded.addAccessKey
@@ -42,7 +43,7 @@ func (s *storage) loadConfiguration(ctx context.Context, minVersion rowVersion) 
 }
 
 func (c *configuration) addBucket(encoded []byte, key *journal.Key) error {
-	bucket := &Bucket{}
+	bucket := &model.Bucket{}
 	if err := decodeValue(encoded, bucket); err != nil {
 		return err
 	}
@@ -59,7 +60,7 @@ func (c *configuration) addBucket(encoded []byte, key *journal.Key) error {
 }
 
 func (c *configuration) addAccessKey(encoded []byte, key *journal.Key) error {
-	accessKey := &AccessKey{}
+	accessKey := &model.AccessKey{}
 	if err := decodeValue(encoded, accessKey); err != nil {
 		return err
 	}
@@ -78,8 +79,8 @@ func (c *configuration) findBucketID(name string) int64 {
 }
 
 // encryptSecrets returns a copy of request in which the secrets are encrypted.
-func encryptSecrets(request Request, key *journal.Key) Request {
-	encryptReadKeys := func(settings *BucketSettings) {
+func encryptSecrets(request model.Request, key *journal.Key) model.Request {
+	encryptReadKeys := func(settings *model.BucketSettings) {
 		var ciphertexts [][]byte
 		for _, readKey := range settings.ReadKeys {
 			ciphertexts = append(ciphertexts, key.EncryptSecret(readKey))
@@ -96,7 +97,7 @@ func encryptSecrets(request Request, key *journal.Key) Request {
 	case request.CreateAccessKey != nil:
 		accessKey := request.CreateAccessKey.AccessKey
 		accessKey.Secret = string(key.EncryptSecret([]byte(accessKey.Secret)))
-		request.CreateAccessKey = &CreateAccessKey{AccessKey: accessKey}
+		request.CreateAccessKey = &model.CreateAccessKey{AccessKey: accessKey}
 	}
 	return request
 }
@@ -112,16 +113,16 @@ func WithBucketIDs(ctx context.Context, bucketIDs map[string]int64) context.Cont
 }
 
 // GetBucket returns a bucket from memory, or ErrNoSuchBucket. Every read within a bucket resolves its name here.
-func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
+func (x *Index) GetBucket(ctx context.Context, name string) (*model.Bucket, error) {
 	bucket, err := x.findCurrentBucket(ctx, name)
 	bucketIDs, _ := ctx.Value(bucketIDsKey{}).(map[string]int64)
 	if expectedID, isPinned := bucketIDs[name]; err == nil && isPinned && bucket.ID != expectedID {
-		return nil, ErrNoSuchBucket
+		return nil, model.ErrNoSuchBucket
 	}
 	return bucket, err
 }
 
-func (x *Index) findCurrentBucket(ctx context.Context, name string) (*Bucket, error) {
+func (x *Index) findCurrentBucket(ctx context.Context, name string) (*model.Bucket, error) {
 	last := x.validation.Load()
 	if bucket := last.buckets[name]; bucket != nil && x.options.IsGateway {
 		isInherited := len(last.inheritedKeys) > 0 && last.hasInheritedKey(getSingleKeyRange(kindBucket+name))
@@ -133,11 +134,11 @@ func (x *Index) findCurrentBucket(ctx context.Context, name string) (*Bucket, er
 	if err != nil {
 		return nil, err
 	}
-	return findByName(current.buckets, name, ErrNoSuchBucket)
+	return findByName(current.buckets, name, model.ErrNoSuchBucket)
 }
 
 // ListBuckets returns all buckets in the order of their names.
-func (x *Index) ListBuckets(ctx context.Context) ([]*Bucket, error) {
+func (x *Index) ListBuckets(ctx context.Context) ([]*model.Bucket, error) {
 	current, err := x.validateRows(ctx, getPrefixRange(kindBucket))
 	if err != nil {
 		return nil, err
@@ -146,16 +147,16 @@ func (x *Index) ListBuckets(ctx context.Context) ([]*Bucket, error) {
 }
 
 // GetAccessKey returns an access key from memory, or ErrNoSuchAccessKey.
-func (x *Index) GetAccessKey(ctx context.Context, id string) (*AccessKey, error) {
+func (x *Index) GetAccessKey(ctx context.Context, id string) (*model.AccessKey, error) {
 	current, err := x.validateRows(ctx, getSingleKeyRange(kindAccessKey+id))
 	if err != nil {
 		return nil, err
 	}
-	return findByName(current.accessKeys, id, ErrNoSuchAccessKey)
+	return findByName(current.accessKeys, id, model.ErrNoSuchAccessKey)
 }
 
 // ListAccessKeys returns all access keys in the order of their IDs.
-func (x *Index) ListAccessKeys(ctx context.Context) ([]*AccessKey, error) {
+func (x *Index) ListAccessKeys(ctx context.Context) ([]*model.AccessKey, error) {
 	current, err := x.validateRows(ctx, getPrefixRange(kindAccessKey))
 	if err != nil {
 		return nil, err
@@ -163,7 +164,7 @@ func (x *Index) ListAccessKeys(ctx context.Context) ([]*AccessKey, error) {
 	return sortByName(current.accessKeys), nil
 }
 
-func findByName[T any](values map[string]*T, name string, absence Refusal) (*T, error) {
+func findByName[T any](values map[string]*T, name string, absence model.Refusal) (*T, error) {
 	if value := values[name]; value != nil {
 		return value, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -70,15 +71,15 @@ func TestSQLiteConformance(t *testing.T) {
 
 func testObjects(t testing.TB, f *fixture) {
 	const key = "a\x00\xff/../'é ?"
-	expected := Object{
-		Summary{SizeBytes: 2, ETag: `"e"`, StorageClass: "STANDARD_IA", Checksum: Checksum{"CRC32", "FULL_OBJECT", "AAAA"}},
-		Content{
+	expected := model.Object{
+		Summary: model.Summary{SizeBytes: 2, ETag: `"e"`, StorageClass: "STANDARD_IA", Checksum: model.Checksum{Algorithm: "CRC32", Type: "FULL_OBJECT", Value: "AAAA"}},
+		Content: model.Content{
 			Headers:  map[string]string{"Content-Type": "text/plain"},
 			Metadata: map[string]string{"name": "\xfe"},
-			Extents:  []Extent{{SizeBytes: 2, Inline: []byte("hi")}},
+			Extents:  []model.Extent{{SizeBytes: 2, Inline: []byte("hi")}},
 		},
 	}
-	result := f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: key, Object: expected}}, nil)
+	result := f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: expected}}, nil)
 	expected.Version = result.Version
 	expected.ModifiedAt = result.ModifiedAt
 	requireEqual(t, "object", *f.requireText(key, "hi"), expected)
@@ -91,34 +92,34 @@ func testObjects(t testing.TB, f *fixture) {
 	f.requireText(key, "")
 	f.requireUsage(Usage{})
 	_, err := f.Lookup(t.Context(), "absent", key)
-	requireError(t, err, ErrNoSuchBucket)
+	requireError(t, err, model.ErrNoSuchBucket)
 }
 
 func testConditions(t testing.TB, f *fixture) {
-	putIf := func(key, text string, condition Condition, expectedErr error) {
+	putIf := func(key, text string, condition model.Condition, expectedErr error) {
 		t.Helper()
 		request := f.buildPut(key, text)
 		request.PutObject.Condition = condition
 		f.submitRequest(request, expectedErr)
 	}
-	putIf("key", "first", Condition{IfETag: "*"}, ErrNoSuchKey)
-	putIf("key", "first", Condition{IfAbsent: true}, nil)
-	putIf("key", "second", Condition{IfAbsent: true}, ErrPreconditionFailed)
-	putIf("key", "second", Condition{IfETag: "other"}, ErrPreconditionFailed)
+	putIf("key", "first", model.Condition{IfETag: "*"}, model.ErrNoSuchKey)
+	putIf("key", "first", model.Condition{IfAbsent: true}, nil)
+	putIf("key", "second", model.Condition{IfAbsent: true}, model.ErrPreconditionFailed)
+	putIf("key", "second", model.Condition{IfETag: "other"}, model.ErrPreconditionFailed)
 	first := f.requireText("key", "first")
-	putIf("key", "second", Condition{IfETag: `"first"`}, nil)
-	f.submitRequest(buildCopy("copy", "key", first), ErrSourceChanged)
+	putIf("key", "second", model.Condition{IfETag: `"first"`}, nil)
+	f.submitRequest(buildCopy("copy", "key", first), model.ErrSourceChanged)
 
 	second := f.requireText("key", "second")
-	result := f.submitRequest(Request{DeleteObjects: &DeleteObjects{testBucket, []Deletion{
-		{Key: "key", Condition: Condition{IfVersion: first.Version}},
-		{Key: "key", Condition: Condition{IfVersion: second.Version}},
-		{Key: "key", Condition: Condition{IfETag: "second"}},
+	result := f.submitRequest(model.Request{DeleteObjects: &model.DeleteObjects{Bucket: testBucket, Objects: []model.Deletion{
+		{Key: "key", Condition: model.Condition{IfVersion: first.Version}},
+		{Key: "key", Condition: model.Condition{IfVersion: second.Version}},
+		{Key: "key", Condition: model.Condition{IfETag: "second"}},
 	}}}, nil)
-	for keyIndex, expectedErr := range []error{ErrPreconditionFailed, nil, ErrNoSuchKey} {
+	for keyIndex, expectedErr := range []error{model.ErrPreconditionFailed, nil, model.ErrNoSuchKey} {
 		requireError(t, result.GetKeyError(keyIndex), expectedErr)
 	}
-	f.submitRequest(buildCopy("copy", "key", second), ErrSourceChanged)
+	f.submitRequest(buildCopy("copy", "key", second), model.ErrSourceChanged)
 }
 
 func testConcurrentCreation(t testing.TB, f *fixture) {
@@ -142,102 +143,106 @@ func testConcurrentCreation(t testing.TB, f *fixture) {
 }
 
 func testInvalidRequests(_ testing.TB, f *fixture) {
-	for _, corrupt := range []func(*Request){
-		func(r *Request) { r.PutObject = nil },
-		func(r *Request) { r.Barrier = &Barrier{} },
-		func(r *Request) { r.PutObject.Key = "" },
-		func(r *Request) { r.PutObject.Key = strings.Repeat("k", MaxKeyBytes+1) },
-		func(r *Request) { r.PutObject.Object.SizeBytes++ },
-		func(r *Request) { r.PutObject.Object.Extents[0].VideoID = "text" },
-		func(r *Request) { r.PutObject.Object.Extents[0].VideoID = "" },
-		func(r *Request) { r.PutObject.Object.Extents[0].Inline = []byte("text") },
-		func(r *Request) { *r = Request{PutPart: &PutPart{Part: Part{Number: MaxPartNumber + 1}}} },
-		func(r *Request) { *r = Request{CompleteUpload: &CompleteUpload{}} },
-		func(r *Request) { *r = buildCompletion(UploadName{}, CompletedPart{1, "a"}, CompletedPart{1, "a"}) },
-		func(r *Request) { *r = buildDelete(make([]string, MaxDeleteCount+1)...) },
+	for _, corrupt := range []func(*model.Request){
+		func(r *model.Request) { r.PutObject = nil },
+		func(r *model.Request) { r.Barrier = &model.Barrier{} },
+		func(r *model.Request) { r.PutObject.Key = "" },
+		func(r *model.Request) { r.PutObject.Key = strings.Repeat("k", model.MaxKeyBytes+1) },
+		func(r *model.Request) { r.PutObject.Object.SizeBytes++ },
+		func(r *model.Request) { r.PutObject.Object.Extents[0].VideoID = "text" },
+		func(r *model.Request) { r.PutObject.Object.Extents[0].VideoID = "" },
+		func(r *model.Request) { r.PutObject.Object.Extents[0].Inline = []byte("text") },
+		func(r *model.Request) {
+			*r = model.Request{PutPart: &model.PutPart{Part: model.Part{Number: model.MaxPartNumber + 1}}}
+		},
+		func(r *model.Request) { *r = model.Request{CompleteUpload: &model.CompleteUpload{}} },
+		func(r *model.Request) {
+			*r = buildCompletion(model.UploadName{}, model.CompletedPart{Number: 1, ETag: "a"}, model.CompletedPart{Number: 1, ETag: "a"})
+		},
+		func(r *model.Request) { *r = buildDelete(make([]string, model.MaxDeleteCount+1)...) },
 	} {
 		request := f.buildPut("key", "text")
 		corrupt(&request)
-		f.submitRequest(request, ErrInvalidRequest)
+		f.submitRequest(request, model.ErrInvalidRequest)
 	}
 	f.requireUsage(Usage{})
 }
 
 // buildCompletion assumes that the ETag of each part is its text.
-func buildCompletion(name UploadName, parts ...CompletedPart) Request {
-	request := &CompleteUpload{UploadName: name, Parts: parts, Fingerprint: fmt.Sprint(parts)}
+func buildCompletion(name model.UploadName, parts ...model.CompletedPart) model.Request {
+	request := &model.CompleteUpload{UploadName: name, Parts: parts, Fingerprint: fmt.Sprint(parts)}
 	for _, part := range parts {
 		request.Object.SizeBytes += int64(len(part.ETag))
 	}
-	return Request{CompleteUpload: request}
+	return model.Request{CompleteUpload: request}
 }
 
 func testMultipart(t testing.TB, f *fixture) {
-	key := strings.Repeat("\x00", MaxKeyBytes)
+	key := strings.Repeat("\x00", model.MaxKeyBytes)
 	name := f.createUpload(key)
 	f.putPart(name, 300, "replaced", nil)
 	f.putPart(name, 300, "tail", nil)
 	f.putPart(name, 2, "head", nil)
-	f.putPart(name, MaxPartNumber, "unused", nil)
-	f.putPart(UploadName{testBucket, "other", name.UploadID}, 1, "refused", ErrNoSuchUpload)
+	f.putPart(name, model.MaxPartNumber, "unused", nil)
+	f.putPart(model.UploadName{Bucket: testBucket, Key: "other", UploadID: name.UploadID}, 1, "refused", model.ErrNoSuchUpload)
 	f.requireUsage(Usage{PartCount: 3, PartBytes: 14})
 	parts, isTruncated, err := f.ListParts(t.Context(), name, 2, 1)
 	requireSuccess(t, err)
 	requireEqual(t, "page", fmt.Sprintf("%d %s %t", len(parts), parts[0].ETag, isTruncated), "1 tail true")
 
-	f.submitRequest(buildCompletion(name, CompletedPart{2, "head"}, CompletedPart{300, "liat"}), ErrInvalidPart)
-	f.submitRequest(buildCompletion(name, CompletedPart{1, "head"}), ErrInvalidPart)
-	completion := buildCompletion(name, CompletedPart{2, "head"}, CompletedPart{300, "tail"})
+	f.submitRequest(buildCompletion(name, model.CompletedPart{Number: 2, ETag: "head"}, model.CompletedPart{Number: 300, ETag: "liat"}), model.ErrInvalidPart)
+	f.submitRequest(buildCompletion(name, model.CompletedPart{Number: 1, ETag: "head"}), model.ErrInvalidPart)
+	completion := buildCompletion(name, model.CompletedPart{Number: 2, ETag: "head"}, model.CompletedPart{Number: 300, ETag: "tail"})
 	result := f.submitRequest(completion, nil)
 	requireEqual(t, "repeatedResult", f.submitRequest(completion, nil), result)
-	f.submitRequest(buildCompletion(name, CompletedPart{2, "head"}), ErrNoSuchUpload)
-	f.submitRequest(Request{AbortUpload: &AbortUpload{name}}, ErrNoSuchUpload)
-	f.putPart(name, 1, "late", ErrNoSuchUpload)
+	f.submitRequest(buildCompletion(name, model.CompletedPart{Number: 2, ETag: "head"}), model.ErrNoSuchUpload)
+	f.submitRequest(model.Request{AbortUpload: &model.AbortUpload{UploadName: name}}, model.ErrNoSuchUpload)
+	f.putPart(name, 1, "late", model.ErrNoSuchUpload)
 	_, _, err = f.ListParts(t.Context(), name, 0, 10)
-	requireError(t, err, ErrNoSuchUpload)
+	requireError(t, err, model.ErrNoSuchUpload)
 
 	abortedName := f.createUpload(key)
 	f.putPart(abortedName, 1, "aborted", nil)
-	f.submitRequest(Request{AbortUpload: &AbortUpload{abortedName}}, nil)
+	f.submitRequest(model.Request{AbortUpload: &model.AbortUpload{UploadName: abortedName}}, nil)
 	f.requireUsage(Usage{ObjectCount: 1, ObjectBytes: 8})
 	f.collectAllGarbage(2)
 	f.requireText(key, "headtail")
 }
 
 func testBuckets(t testing.TB, f *fixture) {
-	creation := Request{CreateBucket: &CreateBucket{Name: testBucket}}
-	deletion := Request{DeleteBucket: &DeleteBucket{Name: testBucket}}
-	f.submitRequest(creation, ErrBucketExists)
-	settings := BucketSettings{Policy: []byte("policy"), CORS: []byte("cors"), RedirectURL: "url"}
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldPolicy | FieldCORS, Settings: settings}}, nil)
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldCORS}}, nil)
+	creation := model.Request{CreateBucket: &model.CreateBucket{Name: testBucket}}
+	deletion := model.Request{DeleteBucket: &model.DeleteBucket{Name: testBucket}}
+	f.submitRequest(creation, model.ErrBucketExists)
+	settings := model.BucketSettings{Policy: []byte("policy"), CORS: []byte("cors"), RedirectURL: "url"}
+	f.submitRequest(model.Request{UpdateBucket: &model.UpdateBucket{Name: testBucket, Fields: model.FieldPolicy | model.FieldCORS, Settings: settings}}, nil)
+	f.submitRequest(model.Request{UpdateBucket: &model.UpdateBucket{Name: testBucket, Fields: model.FieldCORS}}, nil)
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
-	requireEqual(t, "settings", bucket.BucketSettings, BucketSettings{Policy: settings.Policy})
+	requireEqual(t, "settings", bucket.BucketSettings, model.BucketSettings{Policy: settings.Policy})
 
 	name := f.createUpload("key")
 	f.putObject("key", "text")
-	f.submitRequest(deletion, ErrBucketNotEmpty)
+	f.submitRequest(deletion, model.ErrBucketNotEmpty)
 	f.submitRequest(buildDelete("key"), nil)
 	f.submitRequest(deletion, nil)
-	f.submitRequest(f.buildPut("key", "text"), ErrNoSuchBucket)
+	f.submitRequest(f.buildPut("key", "text"), model.ErrNoSuchBucket)
 	f.submitRequest(creation, nil)
 	_, err = f.GetUpload(t.Context(), name)
-	requireError(t, err, ErrNoSuchUpload)
+	requireError(t, err, model.ErrNoSuchUpload)
 }
 
 func testSecrets(t testing.TB, f *fixture) {
 	const secret = "plaintext of the secret"
 	command := f.openCommand()
-	creation := Request{CreateAccessKey: &CreateAccessKey{AccessKey{ID: "application", Secret: secret}}}
+	creation := model.Request{CreateAccessKey: &model.CreateAccessKey{AccessKey: model.AccessKey{ID: "application", Secret: secret}}}
 	command.submitRequest(creation, nil)
 	accessKey, err := f.GetAccessKey(t.Context(), "application")
 	requireSuccess(t, err)
 	requireEqual(t, "secret", accessKey.Secret, secret)
-	f.submitRequest(creation, ErrAccessKeyExists)
+	f.submitRequest(creation, model.ErrAccessKeyExists)
 
-	settings := BucketSettings{ReadKeys: [][]byte{[]byte(secret)}}
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldReadKeys, Settings: settings}}, nil)
+	settings := model.BucketSettings{ReadKeys: [][]byte{[]byte(secret)}}
+	f.submitRequest(model.Request{UpdateBucket: &model.UpdateBucket{Name: testBucket, Fields: model.FieldReadKeys, Settings: settings}}, nil)
 	bucket, err := command.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
 	requireEqual(t, "readKeys", bucket.ReadKeys, [][]byte{[]byte(secret)})
@@ -247,9 +252,9 @@ func testSecrets(t testing.TB, f *fixture) {
 		}
 	}
 
-	command.submitRequest(Request{DeleteAccessKey: &DeleteAccessKey{"application"}}, nil)
+	command.submitRequest(model.Request{DeleteAccessKey: &model.DeleteAccessKey{ID: "application"}}, nil)
 	_, err = f.GetAccessKey(t.Context(), "application")
-	requireError(t, err, ErrNoSuchAccessKey)
+	requireError(t, err, model.ErrNoSuchAccessKey)
 }
 
 func testCommandWithoutGateway(t testing.TB, f *fixture) {

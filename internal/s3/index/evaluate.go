@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -64,7 +65,7 @@ func evaluateBatch(stored snapshot, submissions []submission, state headState) (
 		if e.writtenBytes > maxBatchBytes || len(e.responses) == maxBatchRequestCount {
 			break
 		}
-		answer := response{SubmissionID: submitted.ID, Result: Result{Version: e.position.Sequence, ModifiedAt: e.time}}
+		answer := response{SubmissionID: submitted.ID, Result: model.Result{Version: e.position.Sequence, ModifiedAt: e.time}}
 		err := e.evaluateSubmission(submitted, &answer.Result)
 		if err != nil && !errors.As(err, &answer.Refusal) {
 			return batch{}, err
@@ -74,17 +75,17 @@ func evaluateBatch(stored snapshot, submissions []submission, state headState) (
 	return e.buildBatch()
 }
 
-func (e *evaluation) evaluateSubmission(submitted submission, result *Result) error {
+func (e *evaluation) evaluateSubmission(submitted submission, result *model.Result) error {
 	request := submitted.Request
 	newVideoIDs := listNewVideoIDs(request)
 	e.newVideoIDs = append(e.newVideoIDs, newVideoIDs...)
 	switch {
 	case e.time.After(submitted.Deadline):
-		return errDeadlinePassed
+		return model.ErrDeadlinePassed
 	case submitted.ServerID != e.serverID:
-		return errServerChanged
+		return model.ErrServerChanged
 	case slices.ContainsFunc(newVideoIDs, e.isBeforeOrphanCutoff):
-		return ErrExtentExpired
+		return model.ErrExtentExpired
 	}
 	if err := e.checkAuthorization(request.Authorization); err != nil {
 		return err
@@ -117,7 +118,7 @@ func (e *evaluation) evaluateSubmission(submitted submission, result *Result) er
 	case request.Barrier != nil:
 		return e.releaseOrphans(request.Barrier)
 	default:
-		return ErrInvalidRequest // A gateway of a later release has submitted an unknown operation.
+		return model.ErrInvalidRequest // A gateway of a later release has submitted an unknown operation.
 	}
 }
 
@@ -140,7 +141,7 @@ func (e *evaluation) readRow(rowKey string) row {
 }
 
 // readSummary decodes the Summary of a row into value, or returns absence.
-func (e *evaluation) readSummary(rowKey string, value msgp.Unmarshaler, absence Refusal) error {
+func (e *evaluation) readSummary(rowKey string, value msgp.Unmarshaler, absence model.Refusal) error {
 	currentRow := e.readRow(rowKey)
 	if !currentRow.isPresent() {
 		return absence

@@ -1,15 +1,19 @@
 package index
 
-import "slices"
+import (
+	"slices"
 
-func (e *evaluation) readBucket(name string) (bucket Bucket, err error) {
-	err = e.readSummary(kindBucket+name, &bucket, ErrNoSuchBucket)
+	"github.com/coralreel/coralreel/internal/s3/index/model"
+)
+
+func (e *evaluation) readBucket(name string) (bucket model.Bucket, err error) {
+	err = e.readSummary(kindBucket+name, &bucket, model.ErrNoSuchBucket)
 	return bucket, err
 }
 
-func (e *evaluation) checkAuthorization(authorization Authorization) error {
+func (e *evaluation) checkAuthorization(authorization model.Authorization) error {
 	if id := authorization.AccessKeyID; id != "" && !e.readRow(kindAccessKey+id).isPresent() {
-		return ErrNoSuchAccessKey
+		return model.ErrNoSuchAccessKey
 	}
 	for name, expectedID := range authorization.BucketIDs {
 		bucket, err := e.readBucket(name)
@@ -17,48 +21,48 @@ func (e *evaluation) checkAuthorization(authorization Authorization) error {
 			return err
 		}
 		if bucket.ID != expectedID {
-			return ErrNoSuchBucket
+			return model.ErrNoSuchBucket
 		}
 	}
 	return nil
 }
 
-func (e *evaluation) writeBucket(bucket *Bucket) {
+func (e *evaluation) writeBucket(bucket *model.Bucket) {
 	e.writeRow(row{Key: kindBucket + bucket.Name, Summary: encodeValue(bucket)})
 }
 
-func (e *evaluation) createBucket(request *CreateBucket) error {
+func (e *evaluation) createBucket(request *model.CreateBucket) error {
 	if e.readRow(kindBucket + request.Name).isPresent() {
-		return ErrBucketExists
+		return model.ErrBucketExists
 	}
-	e.writeBucket(&Bucket{Name: request.Name, ID: e.getSerialNumber(), CreatedAt: e.time, BucketSettings: request.Settings})
+	e.writeBucket(&model.Bucket{Name: request.Name, ID: e.getSerialNumber(), CreatedAt: e.time, BucketSettings: request.Settings})
 	return nil
 }
 
-func (e *evaluation) updateBucket(request *UpdateBucket) error {
+func (e *evaluation) updateBucket(request *model.UpdateBucket) error {
 	bucket, err := e.readBucket(request.Name)
 	if err != nil {
 		return err
 	}
 	if request.IfPolicy != nil && *request.IfPolicy != string(bucket.Policy) {
-		return ErrPreconditionFailed
+		return model.ErrPreconditionFailed
 	}
-	if request.Fields&FieldPolicy != 0 {
+	if request.Fields&model.FieldPolicy != 0 {
 		bucket.Policy = request.Settings.Policy
 	}
-	if request.Fields&FieldCORS != 0 {
+	if request.Fields&model.FieldCORS != 0 {
 		bucket.CORS = request.Settings.CORS
 	}
-	if request.Fields&FieldLifecycle != 0 {
+	if request.Fields&model.FieldLifecycle != 0 {
 		bucket.Lifecycle = request.Settings.Lifecycle
 	}
-	if request.Fields&FieldReadKeys != 0 {
+	if request.Fields&model.FieldReadKeys != 0 {
 		bucket.ReadKeys = slices.Concat(request.Settings.ReadKeys, bucket.ReadKeys[:min(len(bucket.ReadKeys), 1)])
 	}
-	if request.Fields&FieldRedirectURL != 0 {
+	if request.Fields&model.FieldRedirectURL != 0 {
 		bucket.RedirectURL = request.Settings.RedirectURL
 	}
-	if request.Fields&FieldStaleSeconds != 0 {
+	if request.Fields&model.FieldStaleSeconds != 0 {
 		bucket.StaleSeconds = request.Settings.StaleSeconds
 	}
 	e.writeBucket(&bucket)
@@ -66,31 +70,31 @@ func (e *evaluation) updateBucket(request *UpdateBucket) error {
 }
 
 // deleteBucket leaves the bucket's uploads to the next run of expireUploads. No name resolves to them.
-func (e *evaluation) deleteBucket(request *DeleteBucket) error {
+func (e *evaluation) deleteBucket(request *model.DeleteBucket) error {
 	bucket, err := e.readBucket(request.Name)
 	if err != nil {
 		return err
 	}
 	if e.objectCounts[bucket.ID] > 0 {
-		return ErrBucketNotEmpty
+		return model.ErrBucketNotEmpty
 	}
 	e.deleteRow(kindBucket + request.Name)
 	return nil
 }
 
-func (e *evaluation) createAccessKey(request *CreateAccessKey) error {
+func (e *evaluation) createAccessKey(request *model.CreateAccessKey) error {
 	accessKey := request.AccessKey
 	if e.readRow(kindAccessKey + accessKey.ID).isPresent() {
-		return ErrAccessKeyExists
+		return model.ErrAccessKeyExists
 	}
 	accessKey.CreatedAt = e.time
 	e.writeRow(row{Key: kindAccessKey + accessKey.ID, Summary: encodeValue(&accessKey)})
 	return nil
 }
 
-func (e *evaluation) deleteAccessKey(request *DeleteAccessKey) error {
+func (e *evaluation) deleteAccessKey(request *model.DeleteAccessKey) error {
 	if !e.readRow(kindAccessKey + request.ID).isPresent() {
-		return ErrNoSuchAccessKey
+		return model.ErrNoSuchAccessKey
 	}
 	e.deleteRow(kindAccessKey + request.ID)
 	return nil

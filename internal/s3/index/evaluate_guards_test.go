@@ -3,29 +3,31 @@ package index
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func TestWriterChecksTheAuthorization(t *testing.T) {
 	f := newFixture(t, createSQLitePath)
-	f.submitRequest(Request{CreateAccessKey: &CreateAccessKey{AccessKey{ID: "application", Secret: "secret"}}}, nil)
+	f.submitRequest(model.Request{CreateAccessKey: &model.CreateAccessKey{AccessKey: model.AccessKey{ID: "application", Secret: "secret"}}}, nil)
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
-	submitPut := func(authorization Authorization, text string, expectedErr error) {
+	submitPut := func(authorization model.Authorization, text string, expectedErr error) {
 		request := f.buildPut("key", text)
 		request.Authorization = authorization
 		f.submitRequest(request, expectedErr)
 	}
 	bucketIDs := map[string]int64{testBucket: bucket.ID}
-	submitPut(Authorization{bucketIDs, "application"}, "authorized", nil)
+	submitPut(model.Authorization{BucketIDs: bucketIDs, AccessKeyID: "application"}, "authorized", nil)
 
-	f.submitRequest(Request{DeleteAccessKey: &DeleteAccessKey{"application"}}, nil)
-	submitPut(Authorization{bucketIDs, "application"}, "revoked", ErrNoSuchAccessKey)
+	f.submitRequest(model.Request{DeleteAccessKey: &model.DeleteAccessKey{ID: "application"}}, nil)
+	submitPut(model.Authorization{BucketIDs: bucketIDs, AccessKeyID: "application"}, "revoked", model.ErrNoSuchAccessKey)
 	f.requireText("key", "authorized")
 
 	f.submitRequest(buildDelete("key"), nil)
-	f.submitRequest(Request{DeleteBucket: &DeleteBucket{testBucket}}, nil)
-	f.submitRequest(Request{CreateBucket: &CreateBucket{Name: testBucket}}, nil)
-	submitPut(Authorization{BucketIDs: bucketIDs}, "former bucket", ErrNoSuchBucket)
+	f.submitRequest(model.Request{DeleteBucket: &model.DeleteBucket{Name: testBucket}}, nil)
+	f.submitRequest(model.Request{CreateBucket: &model.CreateBucket{Name: testBucket}}, nil)
+	submitPut(model.Authorization{BucketIDs: bucketIDs}, "former bucket", model.ErrNoSuchBucket)
 	f.requireText("key", "")
 }
 
@@ -39,7 +41,7 @@ func TestExpirySparesRowsWhoseRuleWasRemoved(t *testing.T) {
 			kindObject: func(rows []row) error { return f.expireObjects(t.Context(), getLaterCalendar(2), rows) },
 			kindUpload: func(rows []row) error { return f.expireUploads(t.Context(), getLaterCalendar(2), rows) },
 		} {
-			f.setLifecycle(LifecycleRule{ExpirationDays: 1, AbortUploadDays: 1})
+			f.setLifecycle(model.LifecycleRule{ExpirationDays: 1, AbortUploadDays: 1})
 			rows, err := readRange(t.Context(), f.database, scanSummariesStatement, getPrefixRange(kind), 10)
 			requireSuccess(t, err)
 			resume := make(chan struct{})
@@ -49,7 +51,7 @@ func TestExpirySparesRowsWhoseRuleWasRemoved(t *testing.T) {
 			})
 			results := make(chan error)
 			go func() {
-				_, err := f.Submit(t.Context(), Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldLifecycle}})
+				_, err := f.Submit(t.Context(), model.Request{UpdateBucket: &model.UpdateBucket{Name: testBucket, Fields: model.FieldLifecycle}})
 				results <- err
 			}()
 			synctest.Wait()

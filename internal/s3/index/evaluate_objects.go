@@ -3,9 +3,11 @@ package index
 import (
 	"errors"
 	"strings"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
-func (e *evaluation) putObject(put *PutObject, result *Result) error {
+func (e *evaluation) putObject(put *model.PutObject, result *model.Result) error {
 	bucket, err := e.readBucket(put.Bucket)
 	if err != nil {
 		return err
@@ -22,7 +24,7 @@ func (e *evaluation) putObject(put *PutObject, result *Result) error {
 	return e.writeObject(bucket.ID, put.Key, &object, put.Condition)
 }
 
-func deriveCopy(put *PutObject, source Object) Object {
+func deriveCopy(put *model.PutObject, source model.Object) model.Object {
 	if put.Source.Version != 0 {
 		object := put.Object
 		object.Extents = source.Extents
@@ -38,27 +40,27 @@ func deriveCopy(put *PutObject, source Object) Object {
 }
 
 // readCopySource returns a current row, so a copy never references a video whose count has reached 0.
-func (e *evaluation) readCopySource(source *CopySource) (*Object, error) {
+func (e *evaluation) readCopySource(source *model.CopySource) (*model.Object, error) {
 	bucket, err := e.readBucket(source.Bucket)
 	if err != nil {
 		return nil, err
 	}
 	sourceRow := e.readRow(encodeObjectKey(bucket.ID, source.Key))
 	if !sourceRow.isPresent() && source.Version == 0 {
-		return nil, ErrNoSuchKey
+		return nil, model.ErrNoSuchKey
 	}
 	if !sourceRow.isPresent() {
-		return nil, ErrSourceChanged
+		return nil, model.ErrSourceChanged
 	}
 	object, err := decodeObject(sourceRow)
 	if err == nil && source.Version != 0 && object.Version != source.Version {
-		return nil, ErrSourceChanged
+		return nil, model.ErrSourceChanged
 	}
 	return object, err
 }
 
 // writeObject sets the Version and ModifiedAt of object, and stores it if condition holds.
-func (e *evaluation) writeObject(bucketID int64, key string, object *Object, condition Condition) error {
+func (e *evaluation) writeObject(bucketID int64, key string, object *model.Object, condition model.Condition) error {
 	rowKey := encodeObjectKey(bucketID, key)
 	if err := e.checkCondition(rowKey, condition); err != nil {
 		return err
@@ -72,17 +74,17 @@ func (e *evaluation) writeObject(bucketID int64, key string, object *Object, con
 	return nil
 }
 
-func (e *evaluation) deleteObjects(request *DeleteObjects, result *Result) error {
+func (e *evaluation) deleteObjects(request *model.DeleteObjects, result *model.Result) error {
 	bucket, err := e.readBucket(request.Bucket)
 	if err != nil {
 		return err
 	}
-	result.KeyRefusals = make([]Refusal, len(request.Objects))
+	result.KeyRefusals = make([]model.Refusal, len(request.Objects))
 	for keyIndex, deletion := range request.Objects {
 		rowKey := encodeObjectKey(bucket.ID, deletion.Key)
 		err := e.checkCondition(rowKey, deletion.Condition)
 		if err == nil && deletion.ExpiryAgeDays != 0 && !isObjectExpired(&bucket, deletion.Key, deletion.ExpiryAgeDays) {
-			err = ErrPreconditionFailed
+			err = model.ErrPreconditionFailed
 		}
 		if err != nil && !errors.As(err, &result.KeyRefusals[keyIndex]) {
 			return err
@@ -95,21 +97,21 @@ func (e *evaluation) deleteObjects(request *DeleteObjects, result *Result) error
 	return nil
 }
 
-func (e *evaluation) checkCondition(rowKey string, condition Condition) error {
+func (e *evaluation) checkCondition(rowKey string, condition model.Condition) error {
 	if condition.IfAbsent && e.readRow(rowKey).isPresent() {
-		return ErrPreconditionFailed
+		return model.ErrPreconditionFailed
 	}
 	if condition.IfETag == "" && condition.IfVersion == 0 {
 		return nil
 	}
-	var current Summary
-	if err := e.readSummary(rowKey, &current, ErrNoSuchKey); err != nil {
+	var current model.Summary
+	if err := e.readSummary(rowKey, &current, model.ErrNoSuchKey); err != nil {
 		return err
 	}
 	matchesETag := condition.IfETag == "" || condition.IfETag == "*" || areETagsEqual(condition.IfETag, current.ETag)
 	matchesVersion := condition.IfVersion == 0 || condition.IfVersion == current.Version
 	if !matchesETag || !matchesVersion {
-		return ErrPreconditionFailed
+		return model.ErrPreconditionFailed
 	}
 	return nil
 }
@@ -118,8 +120,8 @@ func areETagsEqual(left, right string) bool {
 	return strings.Trim(left, `"`) == strings.Trim(right, `"`)
 }
 
-func decodeObject(objectRow row) (*Object, error) {
-	object := &Object{}
+func decodeObject(objectRow row) (*model.Object, error) {
+	object := &model.Object{}
 	err := errors.Join(decodeValue(objectRow.Summary, &object.Summary), decodeValue(objectRow.Content, &object.Content))
 	return object, err
 }

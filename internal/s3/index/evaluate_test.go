@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -14,27 +15,27 @@ import (
 type requestGenerator struct {
 	*rand.Rand
 	videos       *indextest.Store
-	uploadNames  []UploadName
+	uploadNames  []model.UploadName
 	lastSequence int64
 }
 
-func (g *requestGenerator) drawRequest() Request {
+func (g *requestGenerator) drawRequest() model.Request {
 	bucket := fmt.Sprint(g.IntN(2))
 	key := fmt.Sprint(g.IntN(2))
 	object := uploadObject(g.videos, "text")
 	name := g.uploadNames[max(0, len(g.uploadNames)-1-g.IntN(2))]
-	source := &CopySource{fmt.Sprint(g.IntN(2)), "0", g.lastSequence + g.Int64N(2)}
-	requests := []Request{
-		{CreateBucket: &CreateBucket{Name: bucket}},
-		{DeleteBucket: &DeleteBucket{Name: bucket}},
-		{PutObject: &PutObject{bucket, key, object, Condition{IfAbsent: g.IntN(2) == 0}, nil}},
-		{PutObject: &PutObject{Bucket: bucket, Key: key, Source: source}},
-		{DeleteObjects: &DeleteObjects{bucket, []Deletion{{Key: key}, {Key: "1"}}}},
-		{CreateUpload: &CreateUpload{bucket, Upload{Key: key}}},
-		{PutPart: &PutPart{name, Part{Number: 1, Summary: object.Summary, Extents: object.Extents}}},
-		{PutPart: &PutPart{name, Part{Number: 1 + g.IntN(2), Summary: object.Summary, Extents: object.Extents}}},
-		buildCompletion(name, CompletedPart{1, "text"}),
-		{AbortUpload: &AbortUpload{name}},
+	source := &model.CopySource{Bucket: fmt.Sprint(g.IntN(2)), Key: "0", Version: g.lastSequence + g.Int64N(2)}
+	requests := []model.Request{
+		{CreateBucket: &model.CreateBucket{Name: bucket}},
+		{DeleteBucket: &model.DeleteBucket{Name: bucket}},
+		{PutObject: &model.PutObject{Bucket: bucket, Key: key, Object: object, Condition: model.Condition{IfAbsent: g.IntN(2) == 0}, Source: nil}},
+		{PutObject: &model.PutObject{Bucket: bucket, Key: key, Source: source}},
+		{DeleteObjects: &model.DeleteObjects{Bucket: bucket, Objects: []model.Deletion{{Key: key}, {Key: "1"}}}},
+		{CreateUpload: &model.CreateUpload{Bucket: bucket, Upload: model.Upload{Key: key}}},
+		{PutPart: &model.PutPart{UploadName: name, Part: model.Part{Number: 1, Summary: object.Summary, Extents: object.Extents}}},
+		{PutPart: &model.PutPart{UploadName: name, Part: model.Part{Number: 1 + g.IntN(2), Summary: object.Summary, Extents: object.Extents}}},
+		buildCompletion(name, model.CompletedPart{Number: 1, ETag: "text"}),
+		{AbortUpload: &model.AbortUpload{UploadName: name}},
 	}
 	request := requests[g.IntN(len(requests))]
 	if g.IntN(16) == 0 {
@@ -55,7 +56,7 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 	requireSuccess(t, replaceSchema(ctx, database, opened.key))
 	requireSuccess(t, insertHead(ctx, database, headState{}))
 
-	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), videos: indextest.NewStore(), uploadNames: []UploadName{{}}}
+	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), videos: indextest.NewStore(), uploadNames: []model.UploadName{{}}}
 	var state headState
 	var whole snapshot
 	var submittedVideoIDs []string
@@ -80,7 +81,7 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 		generator.lastSequence = state.Applied.Sequence
 		for responseIndex, answer := range actual.Outcome.Responses {
 			if creation := submissions[responseIndex].Request.CreateUpload; answer.Result.UploadID != "" {
-				generator.uploadNames = append(generator.uploadNames, UploadName{creation.Bucket, creation.Upload.Key, answer.Result.UploadID})
+				generator.uploadNames = append(generator.uploadNames, model.UploadName{Bucket: creation.Bucket, Key: creation.Upload.Key, UploadID: answer.Result.UploadID})
 			}
 		}
 		whole = recountRows(t, database)
@@ -111,9 +112,9 @@ func recountRows(t *testing.T, database sqldb.Database) snapshot {
 func TestLateRequestIsRefused(t *testing.T) {
 	object := uploadObject(indextest.NewStore(), "text")
 	now := time.Now()
-	submissions := []submission{{Deadline: now, Request: Request{PutObject: &PutObject{Object: object}}}}
+	submissions := []submission{{Deadline: now, Request: model.Request{PutObject: &model.PutObject{Object: object}}}}
 	evaluated, err := evaluateBatch(snapshot{}, submissions, headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second)))
 	requireSuccess(t, err)
-	requireEqual(t, "refusal", evaluated.Outcome.Responses[0].Refusal, errDeadlinePassed)
+	requireEqual(t, "refusal", evaluated.Outcome.Responses[0].Refusal, model.ErrDeadlinePassed)
 	requireEqual(t, "unusedVideoIDs", evaluated.Changes.UnusedVideoIDs, []string{object.Extents[0].VideoID})
 }

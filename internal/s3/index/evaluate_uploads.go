@@ -3,9 +3,11 @@ package index
 import (
 	"errors"
 	"fmt"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
-func (e *evaluation) createUpload(request *CreateUpload, result *Result) error {
+func (e *evaluation) createUpload(request *model.CreateUpload, result *model.Result) error {
 	bucket, err := e.readBucket(request.Bucket)
 	if err != nil {
 		return err
@@ -19,7 +21,7 @@ func (e *evaluation) createUpload(request *CreateUpload, result *Result) error {
 	return nil
 }
 
-func (e *evaluation) putPart(put *PutPart) error {
+func (e *evaluation) putPart(put *model.PutPart) error {
 	bucketID, _, err := e.readUpload(put.UploadName)
 	if err != nil {
 		return err
@@ -31,10 +33,10 @@ func (e *evaluation) putPart(put *PutPart) error {
 	return nil
 }
 
-func (e *evaluation) completeUpload(request *CompleteUpload, result *Result) error {
+func (e *evaluation) completeUpload(request *model.CompleteUpload, result *model.Result) error {
 	bucketID, upload, err := e.readUpload(request.UploadName)
 	uploadKey := encodeUploadKey(bucketID, request.Key, request.UploadID)
-	if errors.Is(err, ErrNoSuchUpload) {
+	if errors.Is(err, model.ErrNoSuchUpload) {
 		return e.repeatCompletion(getCompletionKey(uploadKey), request.Fingerprint, result)
 	}
 	if err != nil {
@@ -52,48 +54,48 @@ func (e *evaluation) completeUpload(request *CompleteUpload, result *Result) err
 		return err
 	}
 	e.deleteParts(bucketID, upload.ID)
-	upload.Completion = &Completion{Fingerprint: request.Fingerprint, Summary: object.Summary}
+	upload.Completion = &model.Completion{Fingerprint: request.Fingerprint, Summary: object.Summary}
 	e.deleteRow(uploadKey)
 	e.writeRow(row{Key: getCompletionKey(uploadKey), Summary: encodeValue(&upload)})
 	return nil
 }
 
-func (e *evaluation) repeatCompletion(completionKey, fingerprint string, result *Result) error {
-	var upload Upload
-	if err := e.readSummary(completionKey, &upload, ErrNoSuchUpload); err != nil {
+func (e *evaluation) repeatCompletion(completionKey, fingerprint string, result *model.Result) error {
+	var upload model.Upload
+	if err := e.readSummary(completionKey, &upload, model.ErrNoSuchUpload); err != nil {
 		return err
 	}
 	if upload.Completion.Fingerprint != fingerprint {
-		return ErrNoSuchUpload
+		return model.ErrNoSuchUpload
 	}
 	result.Version = upload.Completion.Summary.Version
 	result.ModifiedAt = upload.Completion.Summary.ModifiedAt
 	return nil
 }
 
-func (e *evaluation) concatenateParts(bucketID int64, request *CompleteUpload) ([]Extent, error) {
-	var extents []Extent
+func (e *evaluation) concatenateParts(bucketID int64, request *model.CompleteUpload) ([]model.Extent, error) {
+	var extents []model.Extent
 	for _, completedPart := range request.Parts {
-		var part Part
+		var part model.Part
 		partKey := encodePartKey(bucketID, request.UploadID, completedPart.Number)
-		if err := e.readSummary(partKey, &part, ErrInvalidPart); err != nil {
+		if err := e.readSummary(partKey, &part, model.ErrInvalidPart); err != nil {
 			return nil, err
 		}
 		if !areETagsEqual(part.ETag, completedPart.ETag) {
-			return nil, ErrInvalidPart
+			return nil, model.ErrInvalidPart
 		}
 		extents = append(extents, part.Extents...)
 	}
-	if len(extents) > MaxExtentCount {
-		return nil, ErrTooManyExtents
+	if len(extents) > model.MaxExtentCount {
+		return nil, model.ErrTooManyExtents
 	}
-	if sumExtentBytes(extents) != request.Object.SizeBytes {
-		return nil, ErrInvalidPart
+	if model.SumExtentBytes(extents) != request.Object.SizeBytes {
+		return nil, model.ErrInvalidPart
 	}
 	return extents, nil
 }
 
-func (e *evaluation) abortUpload(request *AbortUpload) error {
+func (e *evaluation) abortUpload(request *model.AbortUpload) error {
 	bucketID, _, err := e.readUpload(request.UploadName)
 	if err != nil {
 		return err
@@ -103,33 +105,33 @@ func (e *evaluation) abortUpload(request *AbortUpload) error {
 	return nil
 }
 
-func (e *evaluation) expireUpload(request *ExpireUpload) error {
+func (e *evaluation) expireUpload(request *model.ExpireUpload) error {
 	uploadKey := encodeUploadKey(request.BucketID, request.Key, request.UploadID)
 	if request.IsCompleted {
 		uploadKey = getCompletionKey(uploadKey)
 	}
-	var upload Upload
-	if err := e.readSummary(uploadKey, &upload, ErrNoSuchUpload); err != nil {
+	var upload model.Upload
+	if err := e.readSummary(uploadKey, &upload, model.ErrNoSuchUpload); err != nil {
 		return err
 	}
 	bucket, err := e.readBucket(request.Bucket)
-	if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+	if err != nil && !errors.Is(err, model.ErrNoSuchBucket) {
 		return err
 	}
 	if bucket.ID == request.BucketID && !isUploadExpired(&bucket, upload, request.AgeDays) {
-		return ErrPreconditionFailed
+		return model.ErrPreconditionFailed
 	}
 	e.deleteParts(request.BucketID, request.UploadID)
 	e.deleteRow(uploadKey)
 	return nil
 }
 
-func (e *evaluation) readUpload(name UploadName) (bucketID int64, upload Upload, err error) {
+func (e *evaluation) readUpload(name model.UploadName) (bucketID int64, upload model.Upload, err error) {
 	bucket, err := e.readBucket(name.Bucket)
 	if err != nil {
-		return 0, Upload{}, err
+		return 0, model.Upload{}, err
 	}
-	err = e.readSummary(encodeUploadKey(bucket.ID, name.Key, name.UploadID), &upload, ErrNoSuchUpload)
+	err = e.readSummary(encodeUploadKey(bucket.ID, name.Key, name.UploadID), &upload, model.ErrNoSuchUpload)
 	return bucket.ID, upload, err
 }
 

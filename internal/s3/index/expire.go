@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -33,7 +34,7 @@ func (c calendar) getAgeDays(createdAt time.Time) int {
 }
 
 // findRuleDays returns the least positive day count of the enabled rules that match key, or 0.
-func findRuleDays(rules []LifecycleRule, key string, getDays func(LifecycleRule) int) (minDays int) {
+func findRuleDays(rules []model.LifecycleRule, key string, getDays func(model.LifecycleRule) int) (minDays int) {
 	for _, rule := range rules {
 		days := getDays(rule)
 		if days > 0 && !rule.IsDisabled && strings.HasPrefix(key, rule.Prefix) && (minDays == 0 || days < minDays) {
@@ -43,30 +44,30 @@ func findRuleDays(rules []LifecycleRule, key string, getDays func(LifecycleRule)
 	return minDays
 }
 
-func isObjectExpired(bucket *Bucket, key string, ageDays int) bool {
-	days := findRuleDays(bucket.Lifecycle, key, func(rule LifecycleRule) int { return rule.ExpirationDays })
+func isObjectExpired(bucket *model.Bucket, key string, ageDays int) bool {
+	days := findRuleDays(bucket.Lifecycle, key, func(rule model.LifecycleRule) int { return rule.ExpirationDays })
 	return days > 0 && ageDays >= days
 }
 
 // getUploadAgeDays counts from the completion, if there is one.
-func (c calendar) getUploadAgeDays(upload Upload) int {
+func (c calendar) getUploadAgeDays(upload model.Upload) int {
 	if upload.Completion != nil {
 		return c.getAgeDays(upload.Completion.Summary.ModifiedAt)
 	}
 	return c.getAgeDays(upload.CreatedAt)
 }
 
-func isUploadExpired(bucket *Bucket, upload Upload, ageDays int) bool {
+func isUploadExpired(bucket *model.Bucket, upload model.Upload, ageDays int) bool {
 	if upload.Completion != nil {
 		return ageDays >= completedUploadDays
 	}
-	days := findRuleDays(bucket.Lifecycle, upload.Key, func(rule LifecycleRule) int { return rule.AbortUploadDays })
+	days := findRuleDays(bucket.Lifecycle, upload.Key, func(rule model.LifecycleRule) int { return rule.AbortUploadDays })
 	return ageDays >= cmp.Or(days, defaultAbortUploadDays)
 }
 
 // listExpiringPrefixes returns disjoint prefixes that cover every key that a rule can expire.
-func listExpiringPrefixes(rules []LifecycleRule) (prefixes []string) {
-	byPrefix := func(left, right LifecycleRule) int { return strings.Compare(left.Prefix, right.Prefix) }
+func listExpiringPrefixes(rules []model.LifecycleRule) (prefixes []string) {
+	byPrefix := func(left, right model.LifecycleRule) int { return strings.Compare(left.Prefix, right.Prefix) }
 	for _, rule := range slices.SortedFunc(slices.Values(rules), byPrefix) {
 		isCovered := len(prefixes) > 0 && strings.HasPrefix(rule.Prefix, prefixes[len(prefixes)-1])
 		if rule.ExpirationDays > 0 && !rule.IsDisabled && !isCovered {
@@ -125,21 +126,21 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) e
 	if bucket == nil {
 		return nil
 	}
-	request := &DeleteObjects{Bucket: bucket.Name}
+	request := &model.DeleteObjects{Bucket: bucket.Name}
 	for _, objectRow := range rows {
-		var summary Summary
+		var summary model.Summary
 		if err := decodeValue(objectRow.Summary, &summary); err != nil {
 			return err
 		}
 		key, ageDays := objectRow.Key[bucketPrefixBytes:], today.getAgeDays(summary.ModifiedAt)
 		if isObjectExpired(bucket, key, ageDays) {
-			request.Objects = append(request.Objects, Deletion{key, Condition{IfVersion: summary.Version}, ageDays})
+			request.Objects = append(request.Objects, model.Deletion{Key: key, Condition: model.Condition{IfVersion: summary.Version}, ExpiryAgeDays: ageDays})
 		}
 	}
 	if len(request.Objects) == 0 {
 		return nil
 	}
-	result, err := x.Submit(ctx, Request{DeleteObjects: request})
+	result, err := x.Submit(ctx, model.Request{DeleteObjects: request})
 	for _, refusal := range result.KeyRefusals {
 		if refusal == "" {
 			x.metrics.expiredObjects.Inc()
@@ -154,13 +155,13 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) e
 	if err != nil {
 		return err
 	}
-	var requests []*ExpireUpload
+	var requests []*model.ExpireUpload
 	for _, uploadRow := range rows {
-		var upload Upload
+		var upload model.Upload
 		if err := decodeValue(uploadRow.Summary, &upload); err != nil {
 			return err
 		}
-		request := &ExpireUpload{
+		request := &model.ExpireUpload{
 			BucketID: getBucketID(uploadRow.Key), Key: upload.Key, UploadID: upload.ID,
 			IsCompleted: upload.Completion != nil, AgeDays: today.getUploadAgeDays(upload),
 		}
@@ -175,7 +176,7 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) e
 	var submissions errgroup.Group
 	for _, request := range requests {
 		submissions.Go(func() error {
-			_, err := x.Submit(ctx, Request{ExpireUpload: request})
+			_, err := x.Submit(ctx, model.Request{ExpireUpload: request})
 			return ignoreRefusal(err)
 		})
 	}
@@ -183,7 +184,7 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) e
 }
 
 func ignoreRefusal(err error) error {
-	if _, isRefusal := errors.AsType[Refusal](err); isRefusal {
+	if _, isRefusal := errors.AsType[model.Refusal](err); isRefusal {
 		return nil
 	}
 	return err

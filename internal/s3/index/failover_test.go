@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -205,9 +206,9 @@ func TestFailoverFromSilentPrimaryEndsTerm(t *testing.T) {
 func TestFailoverServesStaleBucketFromMemory(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
-		f.submitRequest(Request{CreateBucket: &CreateBucket{Name: "strict"}}, nil)
-		update := &UpdateBucket{Name: testBucket, Fields: FieldStaleSeconds, Settings: BucketSettings{StaleSeconds: 60}}
-		f.submitRequest(Request{UpdateBucket: update}, nil)
+		f.submitRequest(model.Request{CreateBucket: &model.CreateBucket{Name: "strict"}}, nil)
+		update := &model.UpdateBucket{Name: testBucket, Fields: model.FieldStaleSeconds, Settings: model.BucketSettings{StaleSeconds: 60}}
+		f.submitRequest(model.Request{UpdateBucket: update}, nil)
 		f.putObjects([]string{"cached", "uncached"})
 		database := &silentDatabase{Database: f.database}
 		reader := f.openReader(database)

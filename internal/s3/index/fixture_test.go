@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
@@ -91,7 +92,7 @@ func newFixture(t testing.TB, createDatabase func(testing.TB) string) *fixture {
 	options := buildOptions(createDatabase(t), f.videos)
 	requireSuccess(t, Initialize(t.Context(), options))
 	f = f.openProcess(options)
-	f.submitRequest(Request{CreateBucket: &CreateBucket{Name: testBucket}}, nil)
+	f.submitRequest(model.Request{CreateBucket: &model.CreateBucket{Name: testBucket}}, nil)
 	return f
 }
 
@@ -119,7 +120,7 @@ func (f *fixture) rebuildCopy() (Options, RebuildReport) {
 	return options, report
 }
 
-func (f *fixture) submitRequest(request Request, expectedErr error) Result {
+func (f *fixture) submitRequest(request model.Request, expectedErr error) model.Result {
 	f.t.Helper()
 	result, err := f.Submit(f.t.Context(), request)
 	requireError(f.t, err, expectedErr)
@@ -127,16 +128,16 @@ func (f *fixture) submitRequest(request Request, expectedErr error) Result {
 }
 
 // uploadObject returns an object with one extent, whose bytes and ETag are text.
-func uploadObject(store *indextest.Store, text string) Object {
-	extent := Extent{VideoID: store.AddVideo(videoid.ContentTypeS3Extent, []byte(text)), SizeBytes: int64(len(text))}
-	return Object{Summary{SizeBytes: extent.SizeBytes, ETag: text}, Content{Extents: []Extent{extent}}}
+func uploadObject(store *indextest.Store, text string) model.Object {
+	extent := model.Extent{VideoID: store.AddVideo(videoid.ContentTypeS3Extent, []byte(text)), SizeBytes: int64(len(text))}
+	return model.Object{Summary: model.Summary{SizeBytes: extent.SizeBytes, ETag: text}, Content: model.Content{Extents: []model.Extent{extent}}}
 }
 
-func (f *fixture) buildPut(key, text string) Request {
-	return Request{PutObject: &PutObject{Bucket: testBucket, Key: key, Object: uploadObject(f.videos.Store, text)}}
+func (f *fixture) buildPut(key, text string) model.Request {
+	return model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: uploadObject(f.videos.Store, text)}}
 }
 
-func (f *fixture) putObject(key, text string) Result {
+func (f *fixture) putObject(key, text string) model.Result {
 	f.t.Helper()
 	return f.submitRequest(f.buildPut(key, text), nil)
 }
@@ -154,37 +155,37 @@ func (f *fixture) putObjects(keys []string) {
 	puts.Wait()
 }
 
-func buildDelete(keys ...string) Request {
-	request := &DeleteObjects{Bucket: testBucket}
+func buildDelete(keys ...string) model.Request {
+	request := &model.DeleteObjects{Bucket: testBucket}
 	for _, key := range keys {
-		request.Objects = append(request.Objects, Deletion{Key: key})
+		request.Objects = append(request.Objects, model.Deletion{Key: key})
 	}
-	return Request{DeleteObjects: request}
+	return model.Request{DeleteObjects: request}
 }
 
-func buildCopy(key, sourceKey string, source *Object) Request {
-	copySource := &CopySource{testBucket, sourceKey, source.Version}
-	return Request{PutObject: &PutObject{Bucket: testBucket, Key: key, Object: Object{Summary: source.Summary}, Source: copySource}}
+func buildCopy(key, sourceKey string, source *model.Object) model.Request {
+	copySource := &model.CopySource{Bucket: testBucket, Key: sourceKey, Version: source.Version}
+	return model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: model.Object{Summary: source.Summary}, Source: copySource}}
 }
 
-func (f *fixture) createUpload(key string) UploadName {
+func (f *fixture) createUpload(key string) model.UploadName {
 	f.t.Helper()
-	result := f.submitRequest(Request{CreateUpload: &CreateUpload{Bucket: testBucket, Upload: Upload{Key: key}}}, nil)
-	return UploadName{testBucket, key, result.UploadID}
+	result := f.submitRequest(model.Request{CreateUpload: &model.CreateUpload{Bucket: testBucket, Upload: model.Upload{Key: key}}}, nil)
+	return model.UploadName{Bucket: testBucket, Key: key, UploadID: result.UploadID}
 }
 
-func (f *fixture) putPart(name UploadName, number int, text string, expectedErr error) {
+func (f *fixture) putPart(name model.UploadName, number int, text string, expectedErr error) {
 	f.t.Helper()
 	object := uploadObject(f.videos.Store, text)
-	f.submitRequest(Request{PutPart: &PutPart{name, Part{Number: number, Summary: object.Summary, Extents: object.Extents}}}, expectedErr)
+	f.submitRequest(model.Request{PutPart: &model.PutPart{UploadName: name, Part: model.Part{Number: number, Summary: object.Summary, Extents: object.Extents}}}, expectedErr)
 }
 
 // requireText reads the extents of key from the store. The empty text expects an absent key.
-func (f *fixture) requireText(key, expectedText string) *Object {
+func (f *fixture) requireText(key, expectedText string) *model.Object {
 	f.t.Helper()
 	object, err := f.Lookup(f.t.Context(), testBucket, key)
 	if expectedText == "" {
-		requireError(f.t, err, ErrNoSuchKey)
+		requireError(f.t, err, model.ErrNoSuchKey)
 		return nil
 	}
 	requireSuccess(f.t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -115,9 +116,9 @@ type outcome struct {
 
 // response is the answer to one submission.
 type response struct {
-	SubmissionID uint64  `msg:"i"`
-	Refusal      Refusal `msg:"e"`
-	Result       Result  `msg:"r"`
+	SubmissionID uint64        `msg:"i"`
+	Refusal      model.Refusal `msg:"e"`
+	Result       model.Result  `msg:"r"`
 }
 
 // submission is a Request on its way to the writer.
@@ -126,7 +127,7 @@ type submission struct {
 	Deadline time.Time
 	// ServerID is the only server on which the request may be evaluated.
 	ServerID int64
-	Request  Request
+	Request  model.Request
 }
 
 func encodeValue(value msgp.Marshaler) []byte {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
@@ -37,7 +38,7 @@ func TestUnchangedImportKeepsItsJournal(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		source := newFixture(t, createSQLitePath)
 		requireSuccess(t, source.WriteCheckpoint(t.Context()))
-		source.setLifecycle(LifecycleRule{Prefix: "incoming/", ExpirationDays: 1})
+		source.setLifecycle(model.LifecycleRule{Prefix: "incoming/", ExpirationDays: 1})
 		source.putObject("incoming/video", "shared")
 		source.putObject("key", "old")
 		destination := newEmptyCluster(t)

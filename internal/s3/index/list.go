@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -39,32 +40,32 @@ type Page[T any] struct {
 }
 
 // List returns a page of a bucket's objects, or ErrNoSuchBucket.
-func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (Page[Summary], error) {
+func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (Page[model.Summary], error) {
 	bucket, err := x.GetBucket(ctx, bucketName)
 	if err != nil {
-		return Page[Summary]{}, err
+		return Page[model.Summary]{}, err
 	}
-	scanner := listScanner[Summary]{
+	scanner := listScanner[model.Summary]{
 		query:          query,
 		allowsSkipScan: true,
 		encodePrefix:   func(prefix string) string { return encodeObjectKey(bucket.ID, prefix) },
 		decodeKey:      func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
-		decodeValue:    func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
+		decodeValue:    func(encoded []byte, summary *model.Summary) error { return decodeValue(encoded, summary) },
 	}
 	return scanner.readNearestPage(ctx, x, encodeObjectKey(bucket.ID, query.After))
 }
 
 // ListUploads returns a page of a bucket's uploads that are not completed, or ErrNoSuchBucket.
-func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQuery) (Page[Upload], error) {
+func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQuery) (Page[model.Upload], error) {
 	bucket, err := x.GetBucket(ctx, bucketName)
 	if err != nil {
-		return Page[Upload]{}, err
+		return Page[model.Upload]{}, err
 	}
-	scanner := listScanner[Upload]{
+	scanner := listScanner[model.Upload]{
 		query:        query,
 		encodePrefix: func(prefix string) string { return encodeBucketPrefix(kindUpload, bucket.ID) + escapeString(prefix) },
 		decodeKey:    decodeTerminatedKey,
-		decodeValue:  func(encoded []byte, upload *Upload) error { return decodeValue(encoded, upload) },
+		decodeValue:  func(encoded []byte, upload *model.Upload) error { return decodeValue(encoded, upload) },
 	}
 	afterUploadID := query.AfterUploadID
 	if afterUploadID == "" {

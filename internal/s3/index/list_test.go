@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func drawText(random *rand.Rand, maxLength int) string {
@@ -78,18 +80,18 @@ func drawSortedKeys(keyCount, maxLength int) (keys []string) {
 func testListing(t testing.TB, f *fixture) {
 	keys := slices.Compact(drawSortedKeys(500, 6))
 	f.putObjects(keys)
-	compareListings(t, keys, func(query ListQuery) (Page[Summary], error) { return f.List(t.Context(), testBucket, query) })
+	compareListings(t, keys, func(query ListQuery) (Page[model.Summary], error) { return f.List(t.Context(), testBucket, query) })
 }
 
 func testUploadListing(t testing.TB, f *fixture) {
 	completedName := f.createUpload("completed/key")
 	f.putPart(completedName, 1, "text", nil)
-	f.submitRequest(buildCompletion(completedName, CompletedPart{1, "text"}), nil)
+	f.submitRequest(buildCompletion(completedName, model.CompletedPart{Number: 1, ETag: "text"}), nil)
 	keys := drawSortedKeys(60, 3)
 	for _, key := range keys {
 		f.createUpload(key)
 	}
-	compareListings(t, keys, func(query ListQuery) (Page[Upload], error) {
+	compareListings(t, keys, func(query ListQuery) (Page[model.Upload], error) {
 		return f.ListUploads(t.Context(), testBucket, query)
 	})
 }

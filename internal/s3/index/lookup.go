@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // Lookup returns an object, ErrNoSuchBucket or ErrNoSuchKey. It reflects every write that any gateway
 // acknowledged before the call, unless the bucket has StaleSeconds and this gateway cannot poll.
-func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, error) {
+func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Object, error) {
 	bucket, err := x.GetBucket(ctx, bucketName)
 	if err != nil {
 		return nil, err
@@ -45,7 +46,7 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, er
 		return nil, wrapUnavailable(err)
 	}
 	if !objectRow.isPresent() {
-		return nil, ErrNoSuchKey
+		return nil, model.ErrNoSuchKey
 	}
 	object, err = decodeObject(objectRow)
 	if err != nil {
@@ -143,7 +144,7 @@ func (x *Index) GetUsage(ctx context.Context, bucketName string) (Usage, error) 
 }
 
 // GetUpload returns a multipart upload, which may be completed, or ErrNoSuchBucket or ErrNoSuchUpload.
-func (x *Index) GetUpload(ctx context.Context, name UploadName) (*Upload, error) {
+func (x *Index) GetUpload(ctx context.Context, name model.UploadName) (*model.Upload, error) {
 	bucket, err := x.GetBucket(ctx, name.Bucket)
 	if err != nil {
 		return nil, err
@@ -155,25 +156,25 @@ func (x *Index) GetUpload(ctx context.Context, name UploadName) (*Upload, error)
 			return nil, wrapUnavailable(err)
 		}
 		if uploadRow.isPresent() {
-			upload := &Upload{}
+			upload := &model.Upload{}
 			return upload, decodeValue(uploadRow.Summary, upload)
 		}
 	}
-	return nil, ErrNoSuchUpload
+	return nil, model.ErrNoSuchUpload
 }
 
 // ListParts returns at most limit parts whose number exceeds afterNumber, and whether more follow.
 // A completed upload gives ErrNoSuchUpload.
-func (x *Index) ListParts(ctx context.Context, name UploadName, afterNumber, limit int) ([]Part, bool, error) {
+func (x *Index) ListParts(ctx context.Context, name model.UploadName, afterNumber, limit int) ([]model.Part, bool, error) {
 	bucket, err := x.GetBucket(ctx, name.Bucket)
 	if err != nil {
 		return nil, false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	limit = min(max(limit, 0), MaxPartNumber)
+	limit = min(max(limit, 0), model.MaxPartNumber)
 	keys := getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID))
-	keys.start = encodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), MaxPartNumber)+1)
+	keys.start = encodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), model.MaxPartNumber)+1)
 	polled, err := x.validateRows(ctx, keys)
 	if err != nil {
 		return nil, false, err
@@ -188,9 +189,9 @@ func (x *Index) ListParts(ctx context.Context, name UploadName, afterNumber, lim
 		return nil, false, err
 	}
 	if upload.Completion != nil {
-		return nil, false, ErrNoSuchUpload
+		return nil, false, model.ErrNoSuchUpload
 	}
-	parts := make([]Part, min(len(rows), limit))
+	parts := make([]model.Part, min(len(rows), limit))
 	for partIndex := range parts {
 		if err := decodeValue(rows[partIndex].Summary, &parts[partIndex]); err != nil {
 			return nil, false, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -20,8 +21,8 @@ func (f *fixture) collectAllGarbage(expectedExtentCount int) {
 	requireEqual(f.t, "extentCount", countVideos(f.t, f.videos.Store, videoid.ContentTypeS3Extent), expectedExtentCount)
 }
 
-func (f *fixture) setLifecycle(rules ...LifecycleRule) {
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldLifecycle, Settings: BucketSettings{Lifecycle: rules}}}, nil)
+func (f *fixture) setLifecycle(rules ...model.LifecycleRule) {
+	f.submitRequest(model.Request{UpdateBucket: &model.UpdateBucket{Name: testBucket, Fields: model.FieldLifecycle, Settings: model.BucketSettings{Lifecycle: rules}}}, nil)
 }
 
 // getLaterCalendar returns the first calendar in which a row that is written now has ageDays.
@@ -80,11 +81,11 @@ func testRefusedDeletions(t testing.TB, f *fixture) {
 
 func testLifecycle(t testing.TB, f *fixture) {
 	f.setLifecycle(
-		LifecycleRule{Prefix: "stories/", ExpirationDays: 10},
-		LifecycleRule{Prefix: "stories/short/", ExpirationDays: 3},
-		LifecycleRule{Prefix: "disabled/", ExpirationDays: 1, IsDisabled: true},
-		LifecycleRule{Prefix: "long/", ExpirationDays: math.MaxInt32},
-		LifecycleRule{AbortUploadDays: 1},
+		model.LifecycleRule{Prefix: "stories/", ExpirationDays: 10},
+		model.LifecycleRule{Prefix: "stories/short/", ExpirationDays: 3},
+		model.LifecycleRule{Prefix: "disabled/", ExpirationDays: 1, IsDisabled: true},
+		model.LifecycleRule{Prefix: "long/", ExpirationDays: math.MaxInt32},
+		model.LifecycleRule{AbortUploadDays: 1},
 	)
 	f.putObjects([]string{"stories/a", "stories/short/a", "disabled/a", "long/a", "other"})
 	requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(1)))
@@ -104,23 +105,23 @@ func testLifecycle(t testing.TB, f *fixture) {
 }
 
 func testUploadExpiry(t testing.TB, f *fixture) {
-	f.setLifecycle(LifecycleRule{Prefix: "early", AbortUploadDays: 3}, LifecycleRule{Prefix: "late", AbortUploadDays: 30})
-	names := map[string]UploadName{}
+	f.setLifecycle(model.LifecycleRule{Prefix: "early", AbortUploadDays: 3}, model.LifecycleRule{Prefix: "late", AbortUploadDays: 30})
+	names := map[string]model.UploadName{}
 	for _, key := range []string{"early", "default", "late", "completed"} {
 		names[key] = f.createUpload(key)
 		f.putPart(names[key], 1, "text", nil)
 	}
-	f.submitRequest(buildCompletion(names["completed"], CompletedPart{1, "text"}), nil)
+	f.submitRequest(buildCompletion(names["completed"], model.CompletedPart{Number: 1, ETag: "text"}), nil)
 	for _, step := range []struct{ ageDays, expectedExtentCount int }{{1, 4}, {3, 3}, {7, 2}} {
 		requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(step.ageDays)))
 		f.collectAllGarbage(step.expectedExtentCount)
 	}
 	_, err := f.GetUpload(t.Context(), names["completed"])
-	requireError(t, err, ErrNoSuchUpload)
+	requireError(t, err, model.ErrNoSuchUpload)
 	f.requireText("completed", "text")
 
 	f.submitRequest(buildDelete("completed"), nil)
-	f.submitRequest(Request{DeleteBucket: &DeleteBucket{testBucket}}, nil)
+	f.submitRequest(model.Request{DeleteBucket: &model.DeleteBucket{Name: testBucket}}, nil)
 	requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(0)))
 	f.collectAllGarbage(0)
 }
@@ -140,7 +141,7 @@ func TestMaintenanceRunsWithoutCommands(t *testing.T) {
 		options.DayDuration = 2 * time.Second
 		options.CollectionDelay = time.Second
 		f = f.openProcess(options)
-		f.setLifecycle(LifecycleRule{Prefix: "stories/", ExpirationDays: 1})
+		f.setLifecycle(model.LifecycleRule{Prefix: "stories/", ExpirationDays: 1})
 		f.putObjects([]string{"stories/a", "kept"})
 		time.Sleep((checkpointDays + 2) * options.DayDuration)
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -78,7 +79,7 @@ func (s *schema1Index) requireAppliedRows(t testing.TB) *fixture {
 	requireEqual(t, "secret", accessKey.Secret, "secret")
 	uploads, err := f.ListUploads(t.Context(), testBucket, ListQuery{Limit: 1})
 	requireSuccess(t, err)
-	f.submitRequest(buildCompletion(UploadName{testBucket, "upload", uploads.Entries[0].Value.ID}, CompletedPart{1, "part"}), nil)
+	f.submitRequest(buildCompletion(model.UploadName{Bucket: testBucket, Key: "upload", UploadID: uploads.Entries[0].Value.ID}, model.CompletedPart{Number: 1, ETag: "part"}), nil)
 	f.requireText("upload", "part")
 	return f
 }

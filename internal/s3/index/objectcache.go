@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // cacheEntryOverheadBytes approximates the memory of a cached object beyond the size of its row.
@@ -30,7 +32,7 @@ type objectName struct {
 }
 
 type cachedObject struct {
-	object       *Object
+	object       *model.Object
 	sizeBytes    int
 	isReferenced atomic.Bool
 }
@@ -50,7 +52,7 @@ func newObjectCache(maxBytes int) *objectCache {
 }
 
 // getObject returns nil for an object that is not cached.
-func (c *objectCache) getObject(name objectName) *Object {
+func (c *objectCache) getObject(name objectName) *model.Object {
 	value, isCached := c.entriesByName.Load(name)
 	if !isCached {
 		return nil
@@ -64,7 +66,7 @@ func (c *objectCache) getObject(name objectName) *Object {
 }
 
 // addObject caches the decoded objectRow, unless its key is already cached.
-func (c *objectCache) addObject(objectRow row, object *Object) {
+func (c *objectCache) addObject(objectRow row, object *model.Object) {
 	entry := &cachedObject{object: object, sizeBytes: objectRow.getSizeBytes() + cacheEntryOverheadBytes}
 	if entry.sizeBytes > c.maxBytes || c.evictionOrder.Contains(objectRow.Key) {
 		return

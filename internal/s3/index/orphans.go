@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -20,12 +21,12 @@ const (
 	// maxNodeTimeLag covers the rounding and the transfer of Store.GetNodeTime.
 	maxNodeTimeLag = 2 * time.Second
 
-	errOrphanInUse Refusal = "the database uses a video that fsck took for an orphan"
+	errOrphanInUse model.Refusal = "the database uses a video that fsck took for an orphan"
 )
 
 // commitOrphanCutoff makes the absence of a row final for every extent before c.orphanCutoff.
 func (c *consistencyCheck) commitOrphanCutoff(ctx context.Context) error {
-	_, err := c.Submit(ctx, Request{Barrier: &Barrier{OrphanCutoffMillis: c.orphanCutoff.UnixMilli()}})
+	_, err := c.Submit(ctx, model.Request{Barrier: &model.Barrier{OrphanCutoffMillis: c.orphanCutoff.UnixMilli()}})
 	return err
 }
 
@@ -89,8 +90,8 @@ func (c *consistencyCheck) deleteOrphans(ctx context.Context) error {
 		return nil
 	}
 	for orphanIDs := range slices.Chunk(c.orphanIDs, maxReleasedOrphanCount) {
-		release := &Barrier{OrphanCutoffMillis: c.orphanCutoff.UnixMilli(), OrphanIDs: orphanIDs}
-		if _, err := c.Submit(ctx, Request{Barrier: release}); err != nil {
+		release := &model.Barrier{OrphanCutoffMillis: c.orphanCutoff.UnixMilli(), OrphanIDs: orphanIDs}
+		if _, err := c.Submit(ctx, model.Request{Barrier: release}); err != nil {
 			return fmt.Errorf("release orphans: %w", err)
 		}
 		current, err := readHead(ctx, c.database)
@@ -131,7 +132,7 @@ func findUsedOrphans(ctx context.Context, q sqldb.Querier, state headState, subm
 
 // releaseOrphans hands the orphans of barrier to collection. beginBatch has raised the cutoff, so no request of this
 // or a later batch can reference one.
-func (e *evaluation) releaseOrphans(barrier *Barrier) error {
+func (e *evaluation) releaseOrphans(barrier *model.Barrier) error {
 	if slices.ContainsFunc(barrier.OrphanIDs, func(videoID string) bool { return e.snapshot.usedOrphanIDs[videoID] }) {
 		return errOrphanInUse
 	}

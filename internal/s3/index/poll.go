@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -185,7 +186,7 @@ func (x *Index) answerWaiters(outcomes []outcome, isNewServer bool) {
 	}
 	if isNewServer {
 		for _, waiter := range x.waiters {
-			waiter <- response{Refusal: errServerChanged}
+			waiter <- response{Refusal: model.ErrServerChanged}
 		}
 		clear(x.waiters)
 	}

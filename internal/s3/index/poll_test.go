@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
@@ -25,7 +27,7 @@ func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
 func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
 	cache := newObjectCache(3*cacheEntryOverheadBytes + 100)
 	for keyIndex := range 10 {
-		cache.addObject(row{Key: encodeObjectKey(1, fmt.Sprint(keyIndex))}, &Object{})
+		cache.addObject(row{Key: encodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
 		cache.getObject(objectName{1, "0"})
 	}
 	var cachedIndexes []int
@@ -50,7 +52,7 @@ func TestConfigurationIsNotOlderThanItsPoll(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		backup := dumpTables(t, f.database)
-		f.submitRequest(Request{DeleteBucket: &DeleteBucket{testBucket}}, nil)
+		f.submitRequest(model.Request{DeleteBucket: &model.DeleteBucket{Name: testBucket}}, nil)
 		store := pausingStore{f.videos, make(chan func(), 1)}
 		store.pauses <- func() { restoreTables(t, f.database, backup) }
 		_, err := newIndex(storage{f.database, store, f.key}, f.options).GetBucket(t.Context(), testBucket)

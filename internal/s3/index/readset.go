@@ -1,5 +1,7 @@
 package index
 
+import "github.com/coralreel/coralreel/internal/s3/index/model"
+
 // readSet names the rows on which the evaluation of requests depends.
 type readSet struct {
 	rowKeys []string
@@ -11,7 +13,7 @@ type readSet struct {
 
 // addRequest adds the rows of request. The rows within a bucket are added only if findBucketID returns
 // its ID, which is never 0.
-func (s *readSet) addRequest(request Request, findBucketID func(name string) int64) {
+func (s *readSet) addRequest(request model.Request, findBucketID func(name string) int64) {
 	addBucket := func(name string) int64 {
 		s.rowKeys = append(s.rowKeys, kindBucket+name)
 		return findBucketID(name)
@@ -83,7 +85,7 @@ func (s *readSet) addUploadWithParts(bucketID int64, key, uploadID string) {
 }
 
 // listNewVideoIDs returns the videos that the gateway uploaded for request.
-func listNewVideoIDs(request Request) []string {
+func listNewVideoIDs(request model.Request) []string {
 	switch {
 	case request.PutObject != nil && request.PutObject.Source == nil:
 		return listVideoIDs(request.PutObject.Object.Extents)
@@ -94,7 +96,7 @@ func listNewVideoIDs(request Request) []string {
 	}
 }
 
-func listVideoIDs(extents []Extent) (videoIDs []string) {
+func listVideoIDs(extents []model.Extent) (videoIDs []string) {
 	for _, extent := range extents {
 		if extent.VideoID != "" {
 			videoIDs = append(videoIDs, extent.VideoID)

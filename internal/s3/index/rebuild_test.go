@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -241,11 +242,11 @@ func TestBatchesAndPagesAreSplit(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		const extentCount = 250
-		object := Object{Summary: Summary{SizeBytes: extentCount * MaxInlineBytes}}
+		object := model.Object{Summary: model.Summary{SizeBytes: extentCount * model.MaxInlineBytes}}
 		for range extentCount {
-			object.Extents = append(object.Extents, Extent{SizeBytes: MaxInlineBytes, Inline: make([]byte, MaxInlineBytes)})
+			object.Extents = append(object.Extents, model.Extent{SizeBytes: model.MaxInlineBytes, Inline: make([]byte, model.MaxInlineBytes)})
 		}
-		object.Version = f.submitRequest(Request{PutObject: &PutObject{Bucket: testBucket, Key: "source", Object: object}}, nil).Version
+		object.Version = f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: "source", Object: object}}, nil).Version
 		var copies sync.WaitGroup
 		for _, key := range "abcdefghijkl" {
 			copies.Go(func() { f.submitRequest(buildCopy(string(key), "source", &object), nil) })

@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -180,7 +181,7 @@ func testWriterDecidesOrphans(_ testing.TB, f *fixture) {
 		f.requireText("key", "text").Extents[0].VideoID, f.listJournalVideos(journal.KindSegment)[0].ID,
 		current.OwnerMarkerIDs[0], current.TiebreakerIDs[0][0],
 	} {
-		f.submitRequest(Request{Barrier: &Barrier{OrphanIDs: []string{videoID}}}, errOrphanInUse)
+		f.submitRequest(model.Request{Barrier: &model.Barrier{OrphanIDs: []string{videoID}}}, errOrphanInUse)
 	}
 }
 
@@ -252,7 +253,7 @@ func TestConcurrentInitializationsLeaveOneIndex(t *testing.T) {
 		_, err := Open(t.Context(), buildOptions(second.Database, f.videos))
 		requireError(t, err, ErrNotInitialized)
 		f = f.openProcess(first)
-		f.submitRequest(Request{CreateBucket: &CreateBucket{Name: testBucket}}, nil)
+		f.submitRequest(model.Request{CreateBucket: &model.CreateBucket{Name: testBucket}}, nil)
 		f.requireEqualRebuild()
 	})
 }

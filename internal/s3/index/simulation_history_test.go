@@ -8,13 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
 // appliedState is the content of the tables after one batch.
 type appliedState struct {
 	batchID journal.BatchID
-	objects map[string]Object
+	objects map[string]model.Object
 }
 
 // history has every state that a read could have seen. The simulation checks these invariants against it:
@@ -59,7 +60,7 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 	}
 	rows, err := readRange(context.Background(), server, scanRowsStatement, getPrefixRange(kindObject), simulatedKeyCount)
 	requireSuccess(s.t, err)
-	state := appliedState{current.Applied.BatchID, map[string]Object{}}
+	state := appliedState{current.Applied.BatchID, map[string]model.Object{}}
 	for _, objectRow := range rows {
 		object, err := decodeObject(objectRow)
 		requireSuccess(s.t, err)
@@ -131,20 +132,20 @@ func (s *simulation) recordLoss() {
 	s.lossCount++
 }
 
-func (s *simulation) recordAcknowledgement(key string, result Result) {
+func (s *simulation) recordAcknowledgement(key string, result model.Result) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.acknowledgedSequences[key] = max(s.acknowledgedSequences[key], result.Version)
 	s.writeCount.Add(1)
 }
 
-func (s *simulation) beginRead(key string) func(Summary) {
+func (s *simulation) beginRead(key string) func(model.Summary) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	minSequence := s.acknowledgedSequences[key]
 	wasBehind := s.isBehind || time.Since(s.recoveredAt) < cacheValidity
 	lossCount := s.lossCount
-	return func(result Summary) {
+	return func(result model.Summary) {
 		version := result.Version
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

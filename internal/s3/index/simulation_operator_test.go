@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -309,7 +310,7 @@ func (o *operatorSimulation) recoverAsDocumented() {
 			checkResult := o.tree.beginRead(key)
 			page, err := gateway.List(ctx, testBucket, ListQuery{Prefix: key, Limit: 1})
 			requireSuccess(o.t, err)
-			checkResult(append(page.Entries, Entry[Summary]{})[0].Value)
+			checkResult(append(page.Entries, Entry[model.Summary]{})[0].Value)
 		}
 		result, err := gateway.Submit(ctx, buildDelete("0"))
 		requireSuccess(o.t, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -56,9 +57,9 @@ type oracle interface {
 	observeCommit(server *databaseServer)
 	observeUpload(video []byte)
 	observeDeletion(videoID string)
-	recordAcknowledgement(key string, result Result)
+	recordAcknowledgement(key string, result model.Result)
 	// beginRead returns the check of the read's result, which is the zero value for an absent key.
-	beginRead(key string) func(Summary)
+	beginRead(key string) func(model.Summary)
 }
 
 type simulatedGateway struct {
@@ -131,7 +132,7 @@ func newSimulation(t *testing.T, seed uint64, faults databaseFaults) *simulation
 func (s *simulation) createBucket() {
 	operator := s.connectProcess(&simulatedLink{simulation: s}, false)
 	requireSuccess(s.t, operator.startLoops(s.t.Context()))
-	_, err := operator.Submit(s.t.Context(), Request{CreateBucket: &CreateBucket{Name: testBucket}})
+	_, err := operator.Submit(s.t.Context(), model.Request{CreateBucket: &model.CreateBucket{Name: testBucket}})
 	requireSuccess(s.t, errors.Join(err, operator.Close()))
 }
 
@@ -236,7 +237,7 @@ func (s *simulation) writeKey(ctx context.Context, random *rand.Rand) {
 	switch random.IntN(4) {
 	case 0, 1:
 		object := uploadObject(s.videos, fmt.Sprint(random.Uint64()))
-		request = Request{PutObject: &PutObject{testBucket, key, object, Condition{IfAbsent: random.IntN(4) == 0}, nil}}
+		request = model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: object, Condition: model.Condition{IfAbsent: random.IntN(4) == 0}, Source: nil}}
 	case 2:
 		sourceKey := drawKey(random)
 		source, err := gateway.Lookup(ctx, testBucket, sourceKey)
@@ -262,7 +263,7 @@ func (s *simulation) readKey(ctx context.Context, random *rand.Rand) {
 	checkResult := s.oracle.beginRead(key)
 	if random.IntN(10) == 0 {
 		if page, err := gateway.List(ctx, testBucket, ListQuery{Prefix: key, Delimiter: "/", Limit: 1}); err == nil {
-			checkResult(append(page.Entries, Entry[Summary]{})[0].Value)
+			checkResult(append(page.Entries, Entry[model.Summary]{})[0].Value)
 		}
 		return
 	}
@@ -270,7 +271,7 @@ func (s *simulation) readKey(ctx context.Context, random *rand.Rand) {
 	case err == nil:
 		checkResult(object.Summary)
 	case ignoreRefusal(err) == nil:
-		checkResult(Summary{})
+		checkResult(model.Summary{})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -15,7 +16,7 @@ import (
 type batchNode struct {
 	journal.Header
 	parent  *batchNode
-	objects map[string]Object
+	objects map[string]model.Object
 	// isDiscarded is set once the operator has ordered a rebuild up to an earlier time.
 	isDiscarded bool
 }
@@ -36,7 +37,7 @@ func (n *batchNode) findLastUntil(until time.Time) *batchNode {
 }
 
 func (n *batchNode) hasExtent(videoID string) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(n.objects)), func(object Object) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(n.objects)), func(object model.Object) bool {
 		return object.Extents[0].VideoID == videoID
 	})
 }
@@ -61,7 +62,7 @@ type batchTree struct {
 }
 
 func newBatchTree(s *simulation) *batchTree {
-	root := &batchNode{objects: map[string]Object{}}
+	root := &batchNode{objects: map[string]model.Object{}}
 	tree := &batchTree{simulation: s, nodes: map[journal.BatchID]*batchNode{{}: root}, lastVisible: root, lastWrites: map[string]*batchNode{}}
 	for listed, err := range s.videos.List(s.t.Context()) {
 		requireSuccess(s.t, err)
@@ -167,7 +168,7 @@ func (b *batchTree) findNode(sequence int64, modifiedAt time.Time) *batchNode {
 	return b.lastVisible
 }
 
-func (b *batchTree) recordAcknowledgement(key string, result Result) {
+func (b *batchTree) recordAcknowledgement(key string, result model.Result) {
 	b.nodeMutex.Lock()
 	defer b.nodeMutex.Unlock()
 	b.writeCount.Add(1)
@@ -178,11 +179,11 @@ func (b *batchTree) recordAcknowledgement(key string, result Result) {
 	}
 }
 
-func (b *batchTree) beginRead(key string) func(Summary) {
+func (b *batchTree) beginRead(key string) func(model.Summary) {
 	b.nodeMutex.Lock()
 	defer b.nodeMutex.Unlock()
 	lastWrite, discardCount := b.lastWrites[key], len(b.discardTimes)
-	return func(result Summary) {
+	return func(result model.Summary) {
 		b.nodeMutex.Lock()
 		defer b.nodeMutex.Unlock()
 		b.readCount.Add(1)

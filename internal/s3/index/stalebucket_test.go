@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -35,8 +36,8 @@ func TestStaleBucketIsServedFromASlowOrLaggingStandby(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				f := newFixture(t, createSQLitePath)
-				update := &UpdateBucket{Name: testBucket, Fields: FieldStaleSeconds, Settings: BucketSettings{StaleSeconds: 600}}
-				f.submitRequest(Request{UpdateBucket: update}, nil)
+				update := &model.UpdateBucket{Name: testBucket, Fields: model.FieldStaleSeconds, Settings: model.BucketSettings{StaleSeconds: 600}}
+				f.submitRequest(model.Request{UpdateBucket: update}, nil)
 				f.putObjects([]string{"unchanged", "deleted"})
 				_, replica := f.restoreCopy(dumpTables(t, f.database))
 				database := &silentDatabase{Database: f.database}

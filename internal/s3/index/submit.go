@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -21,26 +22,26 @@ const (
 //
 // Unless the error is ErrInvalidRequest, the index owns the request's videos: the caller must neither
 // delete them nor submit them again.
-func (x *Index) Submit(ctx context.Context, request Request) (Result, error) {
-	if err := validateRequest(request); err != nil {
-		return Result{}, err
+func (x *Index) Submit(ctx context.Context, request model.Request) (model.Result, error) {
+	if err := model.ValidateRequest(request); err != nil {
+		return model.Result{}, err
 	}
 	submit := x.submitOnce
 	if request.DeleteObjects != nil {
 		submit = x.submitDeletions
 	}
 	result, err := submit(ctx, request)
-	if _, isRefusal := errors.AsType[Refusal](err); err != nil && !isRefusal {
+	if _, isRefusal := errors.AsType[model.Refusal](err); err != nil && !isRefusal {
 		return result, err
 	}
 	if delay := x.getAcknowledgementDelay(request); delay > 0 && !wait.Sleep(ctx, delay) {
-		return Result{}, wrapUnavailable(ctx.Err())
+		return model.Result{}, wrapUnavailable(ctx.Err())
 	}
 	return result, err
 }
 
 // submitOnce returns when this gateway has seen the request's batch, which the other gateways may not have.
-func (x *Index) submitOnce(ctx context.Context, request Request) (Result, error) {
+func (x *Index) submitOnce(ctx context.Context, request model.Request) (model.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	if err := x.CheckHealth(ctx); err != nil {
@@ -48,19 +49,19 @@ func (x *Index) submitOnce(ctx context.Context, request Request) (Result, error)
 		if !x.IsCollectionPaused() {
 			_, _ = x.deleteVideos(ctx, listNewVideoIDs(request))
 		}
-		return Result{}, err
+		return model.Result{}, err
 	}
 	answer, err := x.awaitResponse(ctx, encryptSecrets(request, x.key))
 	if err != nil {
-		return Result{}, wrapUnavailable(err)
+		return model.Result{}, wrapUnavailable(err)
 	}
 	if answer.Refusal != "" {
-		return Result{}, answer.Refusal
+		return model.Result{}, answer.Refusal
 	}
 	return answer.Result, nil
 }
 
-func (x *Index) awaitResponse(ctx context.Context, request Request) (response, error) {
+func (x *Index) awaitResponse(ctx context.Context, request model.Request) (response, error) {
 	submitted := submission{ID: rand.Uint64(), Deadline: time.Now().Add(requestLifetime), Request: request}
 	responses := make(chan response, 1)
 	x.mutex.Lock()
@@ -76,7 +77,7 @@ func (x *Index) awaitResponse(ctx context.Context, request Request) (response, e
 	x.writerTrigger.Fire()
 	select {
 	case answer := <-responses:
-		if answer.Refusal == errDeadlinePassed || answer.Refusal == errServerChanged {
+		if answer.Refusal == model.ErrDeadlinePassed || answer.Refusal == model.ErrServerChanged {
 			return response{}, errors.New(string(answer.Refusal))
 		}
 		return answer, nil
@@ -87,7 +88,7 @@ func (x *Index) awaitResponse(ctx context.Context, request Request) (response, e
 	}
 }
 
-func (x *Index) getAcknowledgementDelay(request Request) time.Duration {
+func (x *Index) getAcknowledgementDelay(request model.Request) time.Duration {
 	if x.gatewayLock != nil {
 		return 0 // The only cache is this one, and the poll that delivered the response has updated it.
 	}

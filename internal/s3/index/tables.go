@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -25,7 +26,7 @@ func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []submission
 	}
 	for rowKey, storedRow := range stored.rows {
 		if getKind(rowKey) == kindBucket && storedRow.isPresent() {
-			var bucket Bucket
+			var bucket model.Bucket
 			if err := decodeValue(storedRow.Summary, &bucket); err != nil {
 				return snapshot{}, err
 			}
@@ -84,7 +85,7 @@ func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []strin
 
 func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[string]row) error {
 	for _, prefix := range reads.partPrefixes {
-		parts, err := readRange(ctx, q, scanRowsStatement, getPrefixRange(prefix), MaxPartNumber)
+		parts, err := readRange(ctx, q, scanRowsStatement, getPrefixRange(prefix), model.MaxPartNumber)
 		if err != nil {
 			return err
 		}
@@ -102,7 +103,7 @@ func readUsage(ctx context.Context, q sqldb.Querier, bucketID int64) (usage Usag
 	return usage, err
 }
 
-// parseVideoID parses an ID that the store has issued, or that validateRequest has accepted.
+// parseVideoID parses an ID that the store has issued, or that ValidateRequest has accepted.
 func parseVideoID(videoID string) videoid.ID {
 	id, err := videoid.Parse(videoID)
 	if err != nil {

@@ -13,13 +13,13 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/s3/access"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func (f *fixture) createAccessKey(id string) *s3.Client {
-	creation := &index.CreateAccessKey{AccessKey: index.AccessKey{ID: id, Secret: "secret-of-" + id}}
-	_, err := f.names.Submit(f.Context(), index.Request{CreateAccessKey: creation})
+	creation := &model.CreateAccessKey{AccessKey: model.AccessKey{ID: id, Secret: "secret-of-" + id}}
+	_, err := f.names.Submit(f.Context(), model.Request{CreateAccessKey: creation})
 	f.requireSuccess(err)
 	return f.newClient(id, creation.AccessKey.Secret)
 }
@@ -90,7 +90,7 @@ func TestRevocationSkipsADeletedBucket(t *testing.T) {
 	user := f.createAccessKey("USER")
 	accounts := access.Accounts{Index: f.names, RootAccessKey: "root"}
 	f.requireSuccess(accounts.AddGrant(t.Context(), access.Grant{AccessKeyID: "USER", Bucket: testBucket, CanRead: true}))
-	f.requireSuccess(accounts.RemoveGrantsFromBuckets(t.Context(), "USER", []*index.Bucket{{Name: "deleted"}, {Name: testBucket}}))
+	f.requireSuccess(accounts.RemoveGrantsFromBuckets(t.Context(), "USER", []*model.Bucket{{Name: "deleted"}, {Name: testBucket}}))
 	_, err := f.readObject(user, s3.GetObjectInput{Key: new("clip")})
 	f.expectCode(err, "AccessDenied")
 }
@@ -148,8 +148,8 @@ func TestSignedReadCoversItsPrefixOnly(t *testing.T) {
 	}
 	for _, expectedStatus := range []int{http.StatusOK, http.StatusForbidden} {
 		// The request does not name the previous key, which a concurrent rotation may have replaced.
-		_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-			Name: testBucket, Fields: index.FieldReadKeys, Settings: index.BucketSettings{ReadKeys: access.GenerateReadKeys()},
+		_, err := f.names.Submit(t.Context(), model.Request{UpdateBucket: &model.UpdateBucket{
+			Name: testBucket, Fields: model.FieldReadKeys, Settings: model.BucketSettings{ReadKeys: access.GenerateReadKeys()},
 		}})
 		f.requireSuccess(err)
 		f.expectReply(f.sendRequest(http.MethodGet, path, ""), expectedStatus, "")
@@ -188,8 +188,8 @@ func TestLimitCacheControl(t *testing.T) {
 
 func TestSignedReadRedirectsOnlyWhatANodeCanServe(t *testing.T) {
 	f := startFixture(t)
-	_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-		Name: testBucket, Fields: index.FieldRedirectURL, Settings: index.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
+	_, err := f.names.Submit(t.Context(), model.Request{UpdateBucket: &model.UpdateBucket{
+		Name: testBucket, Fields: model.FieldRedirectURL, Settings: model.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
 	}})
 	f.requireSuccess(err)
 	directory := strings.TrimSuffix(f.signReadPath("v/a", "v/", time.Hour), "a")
@@ -265,8 +265,8 @@ func TestDenyAppliesToItsPrincipalsOnly(t *testing.T) {
 
 func TestRedirectToNodesAvoidsAFailedNode(t *testing.T) {
 	f := startFixture(t)
-	_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-		Name: testBucket, Fields: index.FieldRedirectURL, Settings: index.BucketSettings{RedirectURL: RedirectToNodes},
+	_, err := f.names.Submit(t.Context(), model.Request{UpdateBucket: &model.UpdateBucket{
+		Name: testBucket, Fields: model.FieldRedirectURL, Settings: model.BucketSettings{RedirectURL: RedirectToNodes},
 	}})
 	f.requireSuccess(err)
 	content := generateContent(minRedirectBytes + 1)

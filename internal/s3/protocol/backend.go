@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // indexContext is the parent context of every call of the index, which sets its own timeouts. The context of a request is
@@ -54,7 +55,7 @@ func getAccessKey(ctx context.Context) string {
 	return account.Access
 }
 
-// bucketIDsKey stores the index.Authorization.BucketIDs of a request.
+// bucketIDsKey stores the model.Authorization.BucketIDs of a request.
 type bucketIDsKey struct{}
 
 // getIndexContext returns the context for a request's reads, which then find only the buckets that authorized it.
@@ -63,13 +64,13 @@ func getIndexContext(ctx context.Context) context.Context {
 	return index.WithBucketIDs(indexContext, bucketIDs)
 }
 
-func (b *objectBackend) findBucket(ctx context.Context, name string) (*index.Bucket, error) {
+func (b *objectBackend) findBucket(ctx context.Context, name string) (*model.Bucket, error) {
 	bucket, err := b.Index.GetBucket(getIndexContext(ctx), name)
 	return bucket, b.convertError(err)
 }
 
 // findAuthorizingBucket supplies every bucket by whose policy a request is authorized.
-func (b *objectBackend) findAuthorizingBucket(ctx context.Context, name string) (*index.Bucket, error) {
+func (b *objectBackend) findAuthorizingBucket(ctx context.Context, name string) (*model.Bucket, error) {
 	bucket, err := b.findBucket(ctx, name)
 	if err == nil {
 		pinBucket(getRequest(ctx), bucket)
@@ -78,7 +79,7 @@ func (b *objectBackend) findAuthorizingBucket(ctx context.Context, name string) 
 }
 
 // pinBucket keeps request from reading or changing a later bucket with the same name.
-func pinBucket(request *fasthttp.RequestCtx, bucket *index.Bucket) {
+func pinBucket(request *fasthttp.RequestCtx, bucket *model.Bucket) {
 	bucketIDs, isPresent := request.Value(bucketIDsKey{}).(map[string]int64)
 	if !isPresent {
 		bucketIDs = map[string]int64{}
@@ -89,8 +90,8 @@ func pinBucket(request *fasthttp.RequestCtx, bucket *index.Bucket) {
 
 // submitRequest commits a change, if the buckets and the access key that authorized it still exist.
 // newExtents are the videos that were uploaded for it.
-func (b *objectBackend) submitRequest(ctx context.Context, request index.Request, newExtents ...index.Extent) (
-	index.Result, error,
+func (b *objectBackend) submitRequest(ctx context.Context, request model.Request, newExtents ...model.Extent) (
+	model.Result, error,
 ) {
 	request.Authorization.BucketIDs, _ = ctx.Value(bucketIDsKey{}).(map[string]int64)
 	if accessKey := getAccessKey(ctx); accessKey != b.RootAccessKey {
@@ -98,9 +99,9 @@ func (b *objectBackend) submitRequest(ctx context.Context, request index.Request
 	}
 	result, err := b.Index.Submit(indexContext, request)
 	switch {
-	case errors.Is(err, index.ErrInvalidRequest):
+	case errors.Is(err, model.ErrInvalidRequest):
 		b.Extents.DeleteVideos(newExtents)
-	case errors.Is(err, index.ErrNoSuchUpload) && request.PutPart != nil:
+	case errors.Is(err, model.ErrNoSuchUpload) && request.PutPart != nil:
 		err = s3err.GetNoSuchUploadErr(request.PutPart.UploadID)
 	}
 	return result, b.convertError(err)

@@ -18,7 +18,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -184,8 +184,8 @@ func TestStallInAnyFramingIsRetryable(t *testing.T) {
 	t.Parallel()
 	f := startGateway(t, 3*time.Second)
 	policy := `{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:PutObject", "Resource": "arn:aws:s3:::videos/*"}]}`
-	_, err := f.names.Submit(t.Context(), index.Request{
-		CreateBucket: &index.CreateBucket{Name: testBucket, Settings: index.BucketSettings{Policy: []byte(policy)}},
+	_, err := f.names.Submit(t.Context(), model.Request{
+		CreateBucket: &model.CreateBucket{Name: testBucket, Settings: model.BucketSettings{Policy: []byte(policy)}},
 	})
 	f.requireSuccess(err)
 	const header = "Content-Length: 90000\r\nX-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER\r\nX-Amz-Decoded-Content-Length: 80000"
@@ -204,8 +204,8 @@ func (f *fixture) startHeldUpload(target string) func() reply {
 
 func TestUploadEndsWithWhatAuthorizedIt(t *testing.T) {
 	f := startFixture(t)
-	_, err := f.names.Submit(t.Context(), index.Request{CreateAccessKey: &index.CreateAccessKey{
-		AccessKey: index.AccessKey{ID: "uploader", Secret: "secret"},
+	_, err := f.names.Submit(t.Context(), model.Request{CreateAccessKey: &model.CreateAccessKey{
+		AccessKey: model.AccessKey{ID: "uploader", Secret: "secret"},
 	}})
 	f.requireSuccess(err)
 	f.allowAnonymousAccess()
@@ -215,7 +215,7 @@ func TestUploadEndsWithWhatAuthorizedIt(t *testing.T) {
 	finishPresigned := f.startHeldUpload(strings.TrimPrefix(presigned.URL, "http://"+f.address))
 	finishAnonymous := f.startHeldUpload("/videos/clip")
 
-	_, err = f.names.Submit(t.Context(), index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: "uploader"}})
+	_, err = f.names.Submit(t.Context(), model.Request{DeleteAccessKey: &model.DeleteAccessKey{ID: "uploader"}})
 	f.requireSuccess(err)
 	f.expectReply(finishPresigned(), http.StatusForbidden, "InvalidAccessKeyId")
 

@@ -12,11 +12,11 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coralreel/coralreel/internal/s3/access"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // submitAsRoot refuses every other key, even one to which a policy grants s3:*.
-func (b *objectBackend) submitAsRoot(ctx context.Context, change *operation, request index.Request) error {
+func (b *objectBackend) submitAsRoot(ctx context.Context, change *operation, request model.Request) error {
 	if err := change.validateRequest(ctx); err != nil {
 		return err
 	}
@@ -31,13 +31,13 @@ func (b *objectBackend) updateBucket(
 	ctx context.Context,
 	change *operation,
 	name string,
-	field index.BucketFields,
-	values index.BucketSettings,
+	field model.BucketFields,
+	values model.BucketSettings,
 ) error {
 	return b.submitAsRoot(
 		ctx,
 		change,
-		index.Request{UpdateBucket: &index.UpdateBucket{Name: name, Fields: field, Settings: values}},
+		model.Request{UpdateBucket: &model.UpdateBucket{Name: name, Fields: field, Settings: values}},
 	)
 }
 
@@ -45,13 +45,13 @@ func (b *objectBackend) CreateBucket(ctx context.Context, input *s3.CreateBucket
 	if _, err := parseWriteOptions(ctx, "", nil); err != nil {
 		return err
 	}
-	values := index.BucketSettings{ReadKeys: access.GenerateReadKeys()}
-	request := &index.CreateBucket{Name: *input.Bucket, Settings: values}
-	return b.submitAsRoot(ctx, &createBucket, index.Request{CreateBucket: request})
+	values := model.BucketSettings{ReadKeys: access.GenerateReadKeys()}
+	request := &model.CreateBucket{Name: *input.Bucket, Settings: values}
+	return b.submitAsRoot(ctx, &createBucket, model.Request{CreateBucket: request})
 }
 
 func (b *objectBackend) DeleteBucket(ctx context.Context, name string) error {
-	return b.submitAsRoot(ctx, &deleteBucket, index.Request{DeleteBucket: &index.DeleteBucket{Name: name}})
+	return b.submitAsRoot(ctx, &deleteBucket, model.Request{DeleteBucket: &model.DeleteBucket{Name: name}})
 }
 
 func (b *objectBackend) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
@@ -120,11 +120,11 @@ func (b *objectBackend) validateExpectedOwner(request *fasthttp.RequestCtx) erro
 }
 
 func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) error {
-	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{})
+	return b.updateBucket(ctx, &changePolicy, name, model.FieldPolicy, model.BucketSettings{})
 }
 
 func (b *objectBackend) PutBucketCors(ctx context.Context, name string, rules []byte) error {
-	return b.updateBucket(ctx, &changeCORS, name, index.FieldCORS, index.BucketSettings{CORS: rules})
+	return b.updateBucket(ctx, &changeCORS, name, model.FieldCORS, model.BucketSettings{CORS: rules})
 }
 
 func (b *objectBackend) DeleteBucketCors(ctx context.Context, name string) error {

@@ -17,7 +17,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // CompleteMultipartUpload moves no bytes: the object gets the extents of its parts.
@@ -40,7 +40,7 @@ func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.C
 	if err != nil {
 		return output, "", err
 	}
-	if _, err := b.submitRequest(ctx, index.Request{CompleteUpload: request}); err != nil {
+	if _, err := b.submitRequest(ctx, model.Request{CompleteUpload: request}); err != nil {
 		return output, "", err
 	}
 	output = s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: &request.Object.ETag}
@@ -52,9 +52,9 @@ func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.C
 }
 
 // parseCompletion returns the request without its Object.
-func parseCompletion(input *s3.CompleteMultipartUploadInput) (request *index.CompleteUpload, err error) {
-	request = &index.CompleteUpload{
-		UploadName: index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId},
+func parseCompletion(input *s3.CompleteMultipartUploadInput) (request *model.CompleteUpload, err error) {
+	request = &model.CompleteUpload{
+		UploadName: model.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId},
 	}
 	fingerprint := sha256.New()
 	previousNumber := int32(0)
@@ -69,7 +69,7 @@ func parseCompletion(input *s3.CompleteMultipartUploadInput) (request *index.Com
 		}
 		previousNumber = *part.PartNumber
 		etag := strings.Trim(*part.ETag, `"`)
-		request.Parts = append(request.Parts, index.CompletedPart{Number: int(*part.PartNumber), ETag: etag})
+		request.Parts = append(request.Parts, model.CompletedPart{Number: int(*part.PartNumber), ETag: etag})
 		fmt.Fprintf(fingerprint, "%d %q\n", *part.PartNumber, etag)
 	}
 	request.Fingerprint = hex.EncodeToString(fingerprint.Sum(nil))
@@ -77,10 +77,10 @@ func parseCompletion(input *s3.CompleteMultipartUploadInput) (request *index.Com
 	return request, err
 }
 
-func (b *objectBackend) findCompletion(ctx context.Context, name index.UploadName) (index.Summary, error) {
+func (b *objectBackend) findCompletion(ctx context.Context, name model.UploadName) (model.Summary, error) {
 	upload, err := b.Index.GetUpload(getIndexContext(ctx), name)
 	if err != nil || upload.Completion == nil {
-		return index.Summary{}, b.convertError(cmp.Or[error](err, index.ErrNoSuchUpload))
+		return model.Summary{}, b.convertError(cmp.Or[error](err, model.ErrNoSuchUpload))
 	}
 	return upload.Completion.Summary, nil
 }
@@ -88,10 +88,10 @@ func (b *objectBackend) findCompletion(ctx context.Context, name index.UploadNam
 // assembleObject derives the object's row, without extents, from the upload and its stored parts.
 func (b *objectBackend) assembleObject(
 	ctx context.Context,
-	request *index.CompleteUpload,
+	request *model.CompleteUpload,
 	input *s3.CompleteMultipartUploadInput,
 ) (
-	object index.Object, err error,
+	object model.Object, err error,
 ) {
 	upload, err := b.findActiveUpload(ctx, request.UploadName)
 	if err != nil {
@@ -109,7 +109,7 @@ func (b *objectBackend) assembleObject(
 		return object, b.convertError(err)
 	}
 	for _, part := range parts {
-		entry := index.ObjectPart{Number: part.Number, SizeBytes: part.SizeBytes}
+		entry := model.ObjectPart{Number: part.Number, SizeBytes: part.SizeBytes}
 		if upload.Checksum.Algorithm != "" {
 			entry.Checksum = part.Checksum.Value
 		}
@@ -126,17 +126,17 @@ func (b *objectBackend) assembleObject(
 // findListedParts returns the stored part for each element of the client's list.
 func (b *objectBackend) findListedParts(
 	ctx context.Context,
-	name index.UploadName,
-	upload *index.Upload,
+	name model.UploadName,
+	upload *model.Upload,
 	listedParts []types.CompletedPart,
 ) (
-	parts []index.Part, err error,
+	parts []model.Part, err error,
 ) {
-	storedParts, _, err := b.Index.ListParts(getIndexContext(ctx), name, 0, index.MaxPartNumber)
+	storedParts, _, err := b.Index.ListParts(getIndexContext(ctx), name, 0, model.MaxPartNumber)
 	if err != nil {
 		return nil, b.convertError(err)
 	}
-	compareNumber := func(part index.Part, number int32) int { return cmp.Compare(part.Number, int(number)) }
+	compareNumber := func(part model.Part, number int32) int { return cmp.Compare(part.Number, int(number)) }
 	for listIndex, listed := range listedParts {
 		storedIndex, isStored := slices.BinarySearchFunc(storedParts, *listed.PartNumber, compareNumber)
 		if !isStored || !backend.AreEtagsSame(storedParts[storedIndex].ETag, *listed.ETag) {
@@ -154,7 +154,7 @@ func (b *objectBackend) findListedParts(
 	return parts, nil
 }
 
-func verifyPartChecksum(upload *index.Upload, part index.Part, listed types.CompletedPart) error {
+func verifyPartChecksum(upload *model.Upload, part model.Part, listed types.CompletedPart) error {
 	checksums := listChecksums(&listed)
 	if len(checksums) == 0 && upload.Checksum.Type == compositeType {
 		return newRequestError("The upload has a composite checksum, so partNumber=%d needs its %s checksum.",
@@ -173,12 +173,12 @@ func verifyPartChecksum(upload *index.Upload, part index.Part, listed types.Comp
 
 // verifyObjectChecksum returns the checksum of the whole object, if it equals the one that the client declares.
 func verifyObjectChecksum(
-	upload *index.Upload,
-	parts []index.Part,
+	upload *model.Upload,
+	parts []model.Part,
 	input *s3.CompleteMultipartUploadInput,
-) (index.Checksum, error) {
+) (model.Checksum, error) {
 	if input.ChecksumType != "" && string(input.ChecksumType) != upload.Checksum.Type {
-		return index.Checksum{}, s3err.GetChecksumTypeMismatchOnMpErr(
+		return model.Checksum{}, s3err.GetChecksumTypeMismatchOnMpErr(
 			types.ChecksumType(cmp.Or(upload.Checksum.Type, "null")),
 		)
 	}

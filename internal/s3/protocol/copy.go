@@ -15,7 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // maxCopyAttempts bounds the attempts of a copy that depends on the version of a source which is overwritten meanwhile.
@@ -23,8 +23,8 @@ const maxCopyAttempts = 4
 
 // copySource is the object that x-amz-copy-source names.
 type copySource struct {
-	*index.Object
-	name          index.CopySource
+	*model.Object
+	name          model.CopySource
 	hasConditions bool
 }
 
@@ -53,7 +53,7 @@ func (b *objectBackend) findCopySource(
 	if err != nil {
 		return copySource{}, b.convertError(err)
 	}
-	name := index.CopySource{Bucket: bucket, Key: key, Version: object.Version}
+	name := model.CopySource{Bucket: bucket, Key: key, Version: object.Version}
 	source := copySource{object, name, conditions != backend.PreConditions{}}
 	conditions.IfMatch = findInETagList(conditions.IfMatch, object.ETag, "")
 	conditions.IfNoneMatch = findInETagList(conditions.IfNoneMatch, object.ETag, "W/")
@@ -102,7 +102,7 @@ func (b *objectBackend) attemptCopy(
 	ctx context.Context,
 	input *s3response.CopyObjectInput,
 	options writeOptions,
-	condition index.Condition,
+	condition model.Condition,
 ) (
 	*s3response.CopyObjectResult, error,
 ) {
@@ -117,7 +117,7 @@ func (b *objectBackend) attemptCopy(
 	if err != nil {
 		return nil, b.convertError(err)
 	}
-	put := &index.PutObject{
+	put := &model.PutObject{
 		Bucket:    *input.Bucket,
 		Key:       *input.Key,
 		Object:    object,
@@ -131,7 +131,7 @@ func (b *objectBackend) attemptCopy(
 			put.Object.Headers = nil
 		}
 	}
-	result, err := b.submitRequest(ctx, index.Request{PutObject: put})
+	result, err := b.submitRequest(ctx, model.Request{PutObject: put})
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (b *objectBackend) deriveCopy(
 	source copySource,
 	input *s3response.CopyObjectInput,
 	options writeOptions,
-) (index.Object, error) {
+) (model.Object, error) {
 	object := *source.Object
 	object.Extents = nil
 	object.StorageClass = options.storageClass
@@ -194,7 +194,7 @@ func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPart
 	if err := uploadPartCopy.validateRequest(ctx); err != nil {
 		return output, err
 	}
-	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	name := model.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	upload, err := b.findActiveUpload(ctx, name)
 	if err != nil {
 		return output, err
@@ -219,7 +219,7 @@ func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPart
 		return output, b.convertError(err)
 	}
 	defer body.Close()
-	part, err := b.storePart(ctx, name, upload, *input.PartNumber, body, index.Checksum{})
+	part, err := b.storePart(ctx, name, upload, *input.PartNumber, body, model.Checksum{})
 	output = s3response.CopyPartResult{ETag: &part.ETag, LastModified: part.ModifiedAt}
 	if upload.Checksum.Algorithm != "" {
 		setChecksum(&output, part.Checksum)

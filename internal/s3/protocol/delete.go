@@ -12,7 +12,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func (b *objectBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
@@ -52,20 +52,20 @@ func (b *objectBackend) deleteKeys(ctx context.Context, bucket string, objects [
 	keyErrors []error, err error,
 ) {
 	keyErrors = make([]error, len(objects))
-	request := &index.DeleteObjects{Bucket: bucket}
+	request := &model.DeleteObjects{Bucket: bucket}
 	var submittedIndexes []int
 	for objectIndex, object := range objects {
 		condition, err := b.buildDeleteCondition(ctx, bucket, object)
 		keyErrors[objectIndex] = b.convertError(err)
 		if err == nil {
-			request.Objects = append(request.Objects, index.Deletion{Key: *object.Key, Condition: condition})
+			request.Objects = append(request.Objects, model.Deletion{Key: *object.Key, Condition: condition})
 			submittedIndexes = append(submittedIndexes, objectIndex)
 		}
 	}
 	if len(submittedIndexes) == 0 {
 		return keyErrors, nil
 	}
-	result, err := b.submitRequest(ctx, index.Request{DeleteObjects: request})
+	result, err := b.submitRequest(ctx, model.Request{DeleteObjects: request})
 	if err != nil {
 		return keyErrors, err
 	}
@@ -78,16 +78,16 @@ func (b *objectBackend) deleteKeys(ctx context.Context, bucket string, objects [
 // buildDeleteCondition evaluates a condition on the size or the time itself, and binds the deletion to that version.
 func (b *objectBackend) buildDeleteCondition(
 	ctx context.Context, bucket string, target types.ObjectIdentifier,
-) (index.Condition, error) {
+) (model.Condition, error) {
 	if err := cmp.Or(validateKey(*target.Key), validateVersionID(aws.ToString(target.VersionId))); err != nil {
-		return index.Condition{}, err
+		return model.Condition{}, err
 	}
 	if target.Size == nil && target.LastModifiedTime == nil {
-		return index.Condition{IfETag: strings.Replace(aws.ToString(target.ETag), `"*"`, "*", 1)}, nil
+		return model.Condition{IfETag: strings.Replace(aws.ToString(target.ETag), `"*"`, "*", 1)}, nil
 	}
 	object, err := b.Index.Lookup(getIndexContext(ctx), bucket, *target.Key)
 	if err != nil {
-		return index.Condition{}, err
+		return model.Condition{}, err
 	}
 	err = backend.EvaluateObjectDeletePreconditions(
 		object.ETag,
@@ -99,5 +99,5 @@ func (b *objectBackend) buildDeleteCondition(
 			IfMatchSize:        target.Size,
 		},
 	)
-	return index.Condition{IfETag: object.ETag, IfVersion: object.Version}, err
+	return model.Condition{IfETag: object.ETag, IfVersion: object.Version}, err
 }

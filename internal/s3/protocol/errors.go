@@ -11,18 +11,19 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/extents"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
-var refusalCodes = map[index.Refusal]s3err.ErrorCode{
-	index.ErrNoSuchBucket:       s3err.ErrNoSuchBucket,
-	index.ErrBucketExists:       s3err.ErrBucketAlreadyOwnedByYou,
-	index.ErrBucketNotEmpty:     s3err.ErrBucketNotEmpty,
-	index.ErrNoSuchKey:          s3err.ErrNoSuchKey,
-	index.ErrPreconditionFailed: s3err.ErrPreconditionFailed,
-	index.ErrNoSuchUpload:       s3err.ErrNoSuchUpload,
-	index.ErrInvalidPart:        s3err.ErrInvalidPart,
-	index.ErrNoSuchAccessKey:    s3err.ErrInvalidAccessKeyID,
-	index.ErrTooManyExtents:     s3err.ErrEntityTooLarge,
+var refusalCodes = map[model.Refusal]s3err.ErrorCode{
+	model.ErrNoSuchBucket:       s3err.ErrNoSuchBucket,
+	model.ErrBucketExists:       s3err.ErrBucketAlreadyOwnedByYou,
+	model.ErrBucketNotEmpty:     s3err.ErrBucketNotEmpty,
+	model.ErrNoSuchKey:          s3err.ErrNoSuchKey,
+	model.ErrPreconditionFailed: s3err.ErrPreconditionFailed,
+	model.ErrNoSuchUpload:       s3err.ErrNoSuchUpload,
+	model.ErrInvalidPart:        s3err.ErrInvalidPart,
+	model.ErrNoSuchAccessKey:    s3err.ErrInvalidAccessKeyID,
+	model.ErrTooManyExtents:     s3err.ErrEntityTooLarge,
 }
 
 var (
@@ -56,15 +57,15 @@ func (b *objectBackend) convertError(err error) error {
 	if s3Error, isS3Error := errors.AsType[s3err.S3Error](err); isS3Error {
 		return s3Error
 	}
-	refusal, _ := errors.AsType[index.Refusal](err)
+	refusal, _ := errors.AsType[model.Refusal](err)
 	if code, hasCode := refusalCodes[refusal]; hasCode {
 		return s3err.GetAPIError(code)
 	}
 	component := "video store"
 	switch {
-	case refusal == index.ErrSourceChanged:
+	case refusal == model.ErrSourceChanged:
 		return errConflict
-	case refusal == index.ErrExtentExpired:
+	case refusal == model.ErrExtentExpired:
 		return errRequestTimeout
 	case refusal != "":
 		return newRequestError("%v", err)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/extents"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // objectRead is a request for an object's bytes or headers.
@@ -32,7 +32,7 @@ type objectRead struct {
 
 // selection is the range of an object that answers an objectRead.
 type selection struct {
-	*index.Object
+	*model.Object
 	offset    int64
 	length    int64
 	isPartial bool
@@ -84,10 +84,10 @@ func findInETagList(list *string, etag, ignoredPrefix string) *string {
 }
 
 // selectPart counts the parts from 1. An object that was not uploaded in parts has one.
-func selectPart(object *index.Object, partNumber int32) (selection, error) {
+func selectPart(object *model.Object, partNumber int32) (selection, error) {
 	parts := object.Parts
 	if len(parts) == 0 {
-		parts = []index.ObjectPart{{SizeBytes: object.SizeBytes}}
+		parts = []model.ObjectPart{{SizeBytes: object.SizeBytes}}
 	}
 	selected := selection{Object: object}
 	if int(partNumber) > len(parts) {
@@ -102,7 +102,7 @@ func selectPart(object *index.Object, partNumber int32) (selection, error) {
 }
 
 // openRange replaces a stalled download if the limit of downloads is reached.
-func (b *objectBackend) openRange(stored []index.Extent, offset, length int64) (*extents.Reader, error) {
+func (b *objectBackend) openRange(stored []model.Extent, offset, length int64) (*extents.Reader, error) {
 	body, err := b.Extents.OpenRange(stored, offset, length)
 	for errors.Is(err, extents.ErrBusy) && b.stalled.EvictOldest() && b.Extents.WaitForSpareDownload(evictionTimeout) {
 		body, err = b.Extents.OpenRange(stored, offset, length)
@@ -258,7 +258,7 @@ func (b *objectBackend) GetObjectAttributes(ctx context.Context, input *s3.GetOb
 	if object.Checksum.Value != "" {
 		output.Checksum = &types.Checksum{ChecksumType: types.ChecksumType(object.Checksum.Type)}
 		value, _, _ := strings.Cut(object.Checksum.Value, "-") // Here S3 omits the number of parts.
-		setChecksum(output.Checksum, index.Checksum{Algorithm: object.Checksum.Algorithm, Value: value})
+		setChecksum(output.Checksum, model.Checksum{Algorithm: object.Checksum.Algorithm, Value: value})
 	}
 	if len(object.Parts) > 0 {
 		output.ObjectParts, err = describeObjectParts(object, input)
@@ -266,7 +266,7 @@ func (b *objectBackend) GetObjectAttributes(ctx context.Context, input *s3.GetOb
 	return output, err
 }
 
-func describeObjectParts(object *index.Object, input *s3.GetObjectAttributesInput) (*s3response.ObjectParts, error) {
+func describeObjectParts(object *model.Object, input *s3.GetObjectAttributesInput) (*s3response.ObjectParts, error) {
 	marker, err := parsePartMarker(input.PartNumberMarker)
 	if err != nil || input.MaxParts == nil {
 		return nil, cmp.Or(err, newArgumentError("x-amz-max-parts must be an integer of at least 0."))
@@ -286,7 +286,7 @@ func describeObjectParts(object *index.Object, input *s3.GetObjectAttributesInpu
 			break
 		}
 		entry := types.ObjectPart{PartNumber: new(int32(number)), Size: &part.SizeBytes}
-		setChecksum(&entry, index.Checksum{Algorithm: object.Checksum.Algorithm, Value: part.Checksum})
+		setChecksum(&entry, model.Checksum{Algorithm: object.Checksum.Algorithm, Value: part.Checksum})
 		page.Parts = append(page.Parts, entry)
 		page.NextPartNumberMarker = number
 	}

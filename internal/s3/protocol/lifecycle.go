@@ -11,7 +11,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -83,13 +83,13 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 			c.RequestCtx(),
 			&accessLifecycle,
 			bucketName,
-			index.FieldLifecycle,
-			index.BucketSettings{Lifecycle: rules},
+			model.FieldLifecycle,
+			model.BucketSettings{Lifecycle: rules},
 		)
 	case http.MethodDelete:
 		c.Status(http.StatusNoContent)
-		return s.backend.updateBucket(c.RequestCtx(), &accessLifecycle, bucketName, index.FieldLifecycle,
-			index.BucketSettings{})
+		return s.backend.updateBucket(c.RequestCtx(), &accessLifecycle, bucketName, model.FieldLifecycle,
+			model.BucketSettings{})
 	default:
 		return s3err.GetAPIError(s3err.ErrMethodNotAllowed)
 	}
@@ -113,7 +113,7 @@ func (s *Server) sendLifecycle(c fiber.Ctx, bucketName string) error {
 	return c.XML(describeLifecycle(bucket.Lifecycle))
 }
 
-func describeLifecycle(rules []index.LifecycleRule) lifecycleDocument {
+func describeLifecycle(rules []model.LifecycleRule) lifecycleDocument {
 	document := lifecycleDocument{Namespace: "http://s3.amazonaws.com/doc/2006-03-01/"}
 	for _, rule := range rules {
 		element := lifecycleRule{
@@ -136,7 +136,7 @@ func describeLifecycle(rules []index.LifecycleRule) lifecycleDocument {
 }
 
 // parseLifecycle refuses all content that it does not know: to ignore a filter would expire too many objects.
-func parseLifecycle(body []byte) (rules []index.LifecycleRule, err error) {
+func parseLifecycle(body []byte) (rules []model.LifecycleRule, err error) {
 	if err := lifecycleSchema.validateDocument(body); err != nil {
 		return nil, err
 	}
@@ -152,7 +152,7 @@ func parseLifecycle(body []byte) (rules []index.LifecycleRule, err error) {
 		if err != nil {
 			return nil, err
 		}
-		hasSameID := func(other index.LifecycleRule) bool { return other.ID == rule.ID }
+		hasSameID := func(other model.LifecycleRule) bool { return other.ID == rule.ID }
 		if len(rule.ID) > maxRuleIDBytes || rule.ID != "" && slices.ContainsFunc(rules, hasSameID) {
 			return nil, newArgumentError(
 				"The rule ID=%q must be unique, and have at most %d bytes.",
@@ -165,12 +165,12 @@ func parseLifecycle(body []byte) (rules []index.LifecycleRule, err error) {
 	return rules, nil
 }
 
-func parseLifecycleRule(element lifecycleRule) (index.LifecycleRule, error) {
+func parseLifecycleRule(element lifecycleRule) (model.LifecycleRule, error) {
 	filter := cmp.Or(element.Filter, &lifecycleFilter{})
 	expiration := cmp.Or(element.Expiration, &lifecycleExpiration{})
 	abort := cmp.Or(element.Abort, &lifecycleAbort{})
 	prefixes := slices.Concat(element.Prefix, filter.Prefix)
-	rule := index.LifecycleRule{
+	rule := model.LifecycleRule{
 		ID:              element.ID,
 		Prefix:          cmp.Or(prefixes...),
 		IsDisabled:      element.Status == disabledStatus,

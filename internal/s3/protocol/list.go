@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func buildListQuery(prefix, delimiter, after *string, limit *int32) index.ListQuery {
@@ -52,7 +53,7 @@ func readLimitedPage[T any](
 	if _ = xml.EscapeText(&escaped, []byte(text)); escaped.Len() <= maxTextBytes { // A Builder never fails.
 		return page, nil
 	}
-	query.Limit = maxElementsBytes / (index.MaxKeyBytes*maxEscapeBytes + maxMarkupBytes)
+	query.Limit = maxElementsBytes / (model.MaxKeyBytes*maxEscapeBytes + maxMarkupBytes)
 	return list(getIndexContext(ctx), bucketName, query)
 }
 

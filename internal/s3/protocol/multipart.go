@@ -15,7 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (
@@ -33,18 +33,18 @@ func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3respo
 	if err := cmp.Or(optionsErr, conditionErr); err != nil {
 		return s3response.InitiateMultipartUploadResult{}, err
 	}
-	upload := index.Upload{
+	upload := model.Upload{
 		Key:          *input.Key,
 		Initiator:    getAccessKey(ctx),
 		StorageClass: options.storageClass,
-		Checksum:     index.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)},
+		Checksum:     model.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)},
 		Metadata:     options.metadata,
 		Condition:    condition,
 		Headers: buildHeaders(input.ContentType, input.ContentEncoding, input.ContentDisposition,
 			input.ContentLanguage, input.CacheControl, input.Expires),
 	}
 	result, err := b.submitRequest(ctx,
-		index.Request{CreateUpload: &index.CreateUpload{Bucket: *input.Bucket, Upload: upload}},
+		model.Request{CreateUpload: &model.CreateUpload{Bucket: *input.Bucket, Upload: upload}},
 	)
 	return s3response.InitiateMultipartUploadResult{
 		Bucket:   *input.Bucket,
@@ -55,14 +55,14 @@ func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3respo
 
 // findActiveUpload returns an upload that is not completed, unless the request has an option that would be ignored.
 // Clients repeat the options of CreateMultipartUpload in the later requests.
-func (b *objectBackend) findActiveUpload(ctx context.Context, name index.UploadName) (*index.Upload, error) {
+func (b *objectBackend) findActiveUpload(ctx context.Context, name model.UploadName) (*model.Upload, error) {
 	metadata, metadataErr := utils.GetUserMetaData(&getRequest(ctx).Request.Header)
 	options, optionsErr := parseWriteOptions(ctx, name.Key, metadata)
 	if err := cmp.Or(metadataErr, optionsErr); err != nil {
 		return nil, err
 	}
 	upload, err := b.Index.GetUpload(getIndexContext(ctx), name)
-	if errors.Is(err, index.ErrNoSuchUpload) || err == nil && upload.Completion != nil {
+	if errors.Is(err, model.ErrNoSuchUpload) || err == nil && upload.Completion != nil {
 		err = s3err.GetNoSuchUploadErr(name.UploadID)
 	}
 	if err != nil {
@@ -83,7 +83,7 @@ func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInpu
 	if err := uploadPart.validateRequest(ctx); err != nil {
 		return nil, err
 	}
-	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	name := model.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	upload, err := b.findActiveUpload(ctx, name)
 	if err != nil {
 		return nil, err
@@ -113,9 +113,9 @@ func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInpu
 	return output, nil
 }
 
-func (b *objectBackend) storePart(ctx context.Context, name index.UploadName, upload *index.Upload, number int32,
-	body io.Reader, declared index.Checksum,
-) (index.Part, error) {
+func (b *objectBackend) storePart(ctx context.Context, name model.UploadName, upload *model.Upload, number int32,
+	body io.Reader, declared model.Checksum,
+) (model.Part, error) {
 	declared.Algorithm = cmp.Or(declared.Algorithm, upload.Checksum.Algorithm)
 	// Without an algorithm of the upload, the object gets the default one, whichever the client chooses for a part.
 	defaultHashType := utils.HashTypeNone
@@ -125,12 +125,12 @@ func (b *objectBackend) storePart(ctx context.Context, name index.UploadName, up
 	hashedBody, _ := utils.NewHashReader(body, "", defaultHashType) // It fails only for an unknown type.
 	part, err := b.storeBody(hashedBody, declared, upload.StorageClass)
 	if err != nil {
-		return index.Part{}, err
+		return model.Part{}, err
 	}
 	part.DefaultChecksum = hashedBody.Sum()
 	part.Number = int(number)
 	result, err := b.submitRequest(ctx,
-		index.Request{PutPart: &index.PutPart{UploadName: name, Part: part}},
+		model.Request{PutPart: &model.PutPart{UploadName: name, Part: part}},
 		part.Extents...)
 	part.ModifiedAt = result.ModifiedAt
 	return part, err
@@ -140,7 +140,7 @@ func (b *objectBackend) AbortMultipartUpload(ctx context.Context, input *s3.Abor
 	if err := abortUpload.validateRequest(ctx); err != nil {
 		return err
 	}
-	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	name := model.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	if input.IfMatchInitiatedTime != nil {
 		upload, err := b.findActiveUpload(ctx, name)
 		if err != nil {
@@ -150,7 +150,7 @@ func (b *objectBackend) AbortMultipartUpload(ctx context.Context, input *s3.Abor
 			return s3err.GetAPIError(s3err.ErrPreconditionFailed)
 		}
 	}
-	_, err := b.submitRequest(ctx, index.Request{AbortUpload: &index.AbortUpload{UploadName: name}})
+	_, err := b.submitRequest(ctx, model.Request{AbortUpload: &model.AbortUpload{UploadName: name}})
 	return err
 }
 
@@ -169,7 +169,7 @@ func (b *objectBackend) ListParts(
 	if err := listParts.validateRequest(ctx); err != nil {
 		return output, err
 	}
-	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	name := model.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	marker, markerErr := parsePartMarker(input.PartNumberMarker)
 	upload, err := b.findActiveUpload(ctx, name)
 	if err := cmp.Or(markerErr, err); err != nil {

@@ -26,7 +26,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
@@ -113,7 +113,7 @@ func TestKeysAreNeverNormalized(t *testing.T) {
 	f := startFixture(t)
 	keys := []string{
 		"a", "a/", "a//", "/a", "a//b", "a/b", "a/./b", "a/../b", "b", ".", `a\b`, "a%2Fb", "a b", "a+b", "a ", "A",
-		"\u00e9", "e\u0301", "a\x00b", "a\nb", "\xff", "a?lifecycle", strings.Repeat("k", index.MaxKeyBytes),
+		"\u00e9", "e\u0301", "a\x00b", "a\nb", "\xff", "a?lifecycle", strings.Repeat("k", model.MaxKeyBytes),
 	}
 	for _, key := range keys {
 		f.putObject(newPut(key, key))
@@ -132,7 +132,7 @@ func TestKeysAreNeverNormalized(t *testing.T) {
 		}
 	}
 	f.expectEqual("keys", listedKeys, slices.Sorted(slices.Values(keys)))
-	_, err := f.root.PutObject(t.Context(), newPut(strings.Repeat("k", index.MaxKeyBytes+1), ""))
+	_, err := f.root.PutObject(t.Context(), newPut(strings.Repeat("k", model.MaxKeyBytes+1), ""))
 	f.expectCode(err, "KeyTooLongError")
 }
 
@@ -188,8 +188,8 @@ func TestStalledUploadTimesOut(t *testing.T) {
 	t.Parallel()
 	f := startGateway(t, 3*time.Second)
 	policy := `{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:PutObject", "Resource": "arn:aws:s3:::videos/*"}]}`
-	_, err := f.names.Submit(t.Context(), index.Request{
-		CreateBucket: &index.CreateBucket{Name: testBucket, Settings: index.BucketSettings{Policy: []byte(policy)}},
+	_, err := f.names.Submit(t.Context(), model.Request{
+		CreateBucket: &model.CreateBucket{Name: testBucket, Settings: model.BucketSettings{Policy: []byte(policy)}},
 	})
 	f.requireSuccess(err)
 	f.expectReply(f.sendRawUpload("Content-Length: 90000\r\n\r\nshort", true), http.StatusBadRequest, "RequestTimeout")

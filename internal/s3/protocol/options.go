@@ -16,7 +16,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -109,8 +109,8 @@ func parseWriteOptions(ctx context.Context, key string, metadata map[string]stri
 }
 
 func validateKey(key string) error {
-	if len(key) > index.MaxKeyBytes {
-		return s3err.GetKeyTooLongErr(int64(len(key)), index.MaxKeyBytes)
+	if len(key) > model.MaxKeyBytes {
+		return s3err.GetKeyTooLongErr(int64(len(key)), model.MaxKeyBytes)
 	}
 	return nil
 }
@@ -150,7 +150,7 @@ func getStorageClass(storedClass string) types.StorageClass {
 	return cmp.Or(types.StorageClass(storedClass), types.StorageClassStandard)
 }
 
-// The keys of index.Content.Headers.
+// The keys of model.Content.Headers.
 const (
 	contentTypeHeader        = "Content-Type"
 	contentEncodingHeader    = "Content-Encoding"
@@ -174,8 +174,8 @@ func buildHeaders(contentType, encoding, disposition, language, cacheControl, ex
 }
 
 // parseWriteCondition converts If-Match and If-None-Match.
-func parseWriteCondition(ifMatch, ifNoneMatch *string) (index.Condition, error) {
-	condition := index.Condition{IfAbsent: ifNoneMatch != nil, IfETag: aws.ToString(ifMatch)}
+func parseWriteCondition(ifMatch, ifNoneMatch *string) (model.Condition, error) {
+	condition := model.Condition{IfAbsent: ifNoneMatch != nil, IfETag: aws.ToString(ifMatch)}
 	return condition, backend.ValidateObjectPutPreconditionHeaders(ifMatch, ifNoneMatch)
 }
 

@@ -14,7 +14,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const formContentType = "Content-Type: multipart/form-data; boundary=b"
@@ -142,8 +142,8 @@ func TestCompletionVerifiesTheChecksumInItsQuery(t *testing.T) {
 
 func TestSignedReadDoesNotRedirectARestrictedObject(t *testing.T) {
 	f := startFixture(t)
-	_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-		Name: testBucket, Fields: index.FieldRedirectURL, Settings: index.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
+	_, err := f.names.Submit(t.Context(), model.Request{UpdateBucket: &model.UpdateBucket{
+		Name: testBucket, Fields: model.FieldRedirectURL, Settings: model.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
 	}})
 	f.requireSuccess(err)
 	for cacheControl, expectedStatus := range map[string]int{

@@ -18,7 +18,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/coralreel/coralreel/internal/s3/access"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -37,19 +37,19 @@ type (
 
 // policyCache needs no invalidation, because the index replaces a bucket's row instead of changing it.
 type policyCache struct {
-	policies   *lru.Cache[*index.Bucket, *access.Policy]
+	policies   *lru.Cache[*model.Bucket, *access.Policy]
 	selections *lru.Cache[policySelector, *access.Selection]
 }
 
 type policySelector struct {
-	bucket    *index.Bucket
+	bucket    *model.Bucket
 	accessKey string
 	action    auth.Action
 }
 
 func newPolicyCache() (cache policyCache) {
 	// lru.New fails only for a size below 1.
-	cache.policies, _ = lru.New[*index.Bucket, *access.Policy](maxCachedPolicyCount)
+	cache.policies, _ = lru.New[*model.Bucket, *access.Policy](maxCachedPolicyCount)
 	cache.selections, _ = lru.New[policySelector, *access.Selection](maxCachedPolicyCount)
 	return cache
 }
@@ -74,7 +74,7 @@ func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byt
 	return b.selectPolicy(ctx, bucket).BuildDocument(func() *access.Request { return b.describeRequest(request) }), nil
 }
 
-func (b *objectBackend) answerPolicyQuery(request *fasthttp.RequestCtx, bucket *index.Bucket) []byte {
+func (b *objectBackend) answerPolicyQuery(request *fasthttp.RequestCtx, bucket *model.Bucket) []byte {
 	switch {
 	case request.QueryArgs().Has("policy"):
 		return bucket.Policy
@@ -86,7 +86,7 @@ func (b *objectBackend) answerPolicyQuery(request *fasthttp.RequestCtx, bucket *
 }
 
 // loadPolicy logs a stored policy that cannot be evaluated as written, or whose result an upgrade changes.
-func (b *objectBackend) loadPolicy(bucket *index.Bucket) *access.Policy {
+func (b *objectBackend) loadPolicy(bucket *model.Bucket) *access.Policy {
 	if policy, isCached := b.policyCache.policies.Get(bucket); isCached {
 		return policy
 	}
@@ -117,7 +117,7 @@ func (b *objectBackend) checkConnectionConditions(policy *access.Policy) error {
 	return policy.CheckIndependentOfConnection()
 }
 
-func (b *objectBackend) selectPolicy(ctx context.Context, bucket *index.Bucket) *access.Selection {
+func (b *objectBackend) selectPolicy(ctx context.Context, bucket *model.Bucket) *access.Selection {
 	selector := policySelector{bucket: bucket, accessKey: strings.Clone(getAccessKey(ctx))}
 	if ctx.Value(plainGetKey{}) != nil {
 		selector.action = auth.GetObjectAction
@@ -158,7 +158,7 @@ func (b *objectBackend) PutBucketPolicy(ctx context.Context, name string, _ []by
 	if err != nil {
 		return err
 	}
-	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{Policy: document})
+	return b.updateBucket(ctx, &changePolicy, name, model.FieldPolicy, model.BucketSettings{Policy: document})
 }
 
 // NormalizeObjectKey affects only the evaluation of policies.

@@ -11,7 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coralreel/coralreel/internal/s3/access"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 func TestDenyCoversKeysWithAsterisks(t *testing.T) {
@@ -134,7 +134,7 @@ func TestGrantNamesADeletedKeyOfThePolicy(t *testing.T) {
 	f.createAccessKey("REVOKED")
 	f.requireSuccess(f.putPolicy(
 		`{"Effect": "Allow", "Principal": {"AWS": "REVOKED"}, "Action": "s3:*", "Resource": "arn:aws:s3:::videos/*"}`))
-	_, err := f.names.Submit(t.Context(), index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: "REVOKED"}})
+	_, err := f.names.Submit(t.Context(), model.Request{DeleteAccessKey: &model.DeleteAccessKey{ID: "REVOKED"}})
 	f.requireSuccess(err)
 	grant := access.Grant{AccessKeyID: "USER", Bucket: testBucket, CanRead: true}
 	err = access.Accounts{Index: f.names}.AddGrant(t.Context(), grant)
@@ -152,7 +152,7 @@ func TestGrantSucceedsBeforeTheGrantsOfADeletedKeyAreRemoved(t *testing.T) {
 	}
 	addGrant("KEPT")
 	addGrant("OLD")
-	_, err := f.names.Submit(t.Context(), index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: "OLD"}})
+	_, err := f.names.Submit(t.Context(), model.Request{DeleteAccessKey: &model.DeleteAccessKey{ID: "OLD"}})
 	f.requireSuccess(err)
 	addGrant("NEW")
 	bucket, err := f.names.GetBucket(t.Context(), testBucket)

@@ -12,7 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coralreel/coralreel/internal/s3/access"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -53,8 +53,8 @@ func (f *fixture) putDocument(document string) error {
 
 // storePolicy bypasses the validation, as a release with a weaker one did.
 func (f *fixture) storePolicy(document string) {
-	_, err := f.names.Submit(f.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-		Name: testBucket, Fields: index.FieldPolicy, Settings: index.BucketSettings{Policy: []byte(document)},
+	_, err := f.names.Submit(f.Context(), model.Request{UpdateBucket: &model.UpdateBucket{
+		Name: testBucket, Fields: model.FieldPolicy, Settings: model.BucketSettings{Policy: []byte(document)},
 	}})
 	f.requireSuccess(err)
 }
@@ -163,7 +163,7 @@ func TestInvalidStoredPolicyFailsClosed(t *testing.T) {
 		for range 2 { // An edit must keep the invalid parts.
 			f.expectEqual("private and public with "+statements,
 				[]bool{f.isReadAllowed("private/clip"), f.isReadAllowed("clip")}, []bool{false, isPublicKeyAllowed})
-			f.requireSuccess(accounts.RemoveGrantsFromBuckets(t.Context(), "USER", []*index.Bucket{{Name: testBucket}}))
+			f.requireSuccess(accounts.RemoveGrantsFromBuckets(t.Context(), "USER", []*model.Bucket{{Name: testBucket}}))
 		}
 		bucket, err := f.names.GetBucket(t.Context(), testBucket)
 		f.requireSuccess(err)

@@ -10,27 +10,27 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // storeBody stores body if it has the declared checksum. The result has no part number.
-func (b *objectBackend) storeBody(body io.Reader, declared index.Checksum, storageClass string) (index.Part, error) {
+func (b *objectBackend) storeBody(body io.Reader, declared model.Checksum, storageClass string) (model.Part, error) {
 	algorithm := cmp.Or(declared.Algorithm, defaultAlgorithm)
 	verifier, err := utils.NewHashReader(body, declared.Value, getHashType(algorithm))
 	if err != nil {
-		return index.Part{}, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
+		return model.Part{}, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
 	}
 	digest := newETagWriter(&b.buffers)
 	storedExtents, err := b.Extents.WriteBody(io.TeeReader(verifier, digest), storageClass == coldStorageClass)
-	summary := index.Summary{
+	summary := model.Summary{
 		ETag:         digest.getETag(),
 		StorageClass: storageClass,
-		Checksum:     index.Checksum{Algorithm: algorithm, Type: fullObjectType, Value: verifier.Sum()},
+		Checksum:     model.Checksum{Algorithm: algorithm, Type: fullObjectType, Value: verifier.Sum()},
 	}
 	for _, extent := range storedExtents {
 		summary.SizeBytes += extent.SizeBytes
 	}
-	return index.Part{Summary: summary, Extents: storedExtents}, b.convertError(err)
+	return model.Part{Summary: summary, Extents: storedExtents}, b.convertError(err)
 }
 
 // PutObject also serves the upload of a form.
@@ -56,14 +56,14 @@ func (b *objectBackend) PutObject(ctx context.Context, input s3response.PutObjec
 	if err != nil {
 		return output, err
 	}
-	object := index.Object{Summary: stored.Summary, Content: index.Content{
+	object := model.Object{Summary: stored.Summary, Content: model.Content{
 		Headers: buildHeaders(input.ContentType, input.ContentEncoding, input.ContentDisposition,
 			input.ContentLanguage, input.CacheControl, input.Expires),
 		Metadata: options.metadata,
 		Extents:  stored.Extents,
 	}}
-	put := &index.PutObject{Bucket: *input.Bucket, Key: *input.Key, Object: object, Condition: condition}
-	if _, err := b.submitRequest(ctx, index.Request{PutObject: put}, stored.Extents...); err != nil {
+	put := &model.PutObject{Bucket: *input.Bucket, Key: *input.Key, Object: object, Condition: condition}
+	if _, err := b.submitRequest(ctx, model.Request{PutObject: put}, stored.Extents...); err != nil {
 		return output, err
 	}
 	output = s3response.PutObjectOutput{

@@ -10,7 +10,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/coralreel/coralreel/internal/s3/access"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // The test calls the backend as the library does, because no client can pause a read after its authorization.
@@ -33,7 +33,7 @@ func TestReadEndsWithTheBucketThatAuthorizedIt(t *testing.T) {
 	signedRequest := &fasthttp.RequestCtx{}
 	signedRequest.Request.Header.SetMethod(fasthttp.MethodHead)
 	err = f.server.sendObject(fiber.New().AcquireCtx(signedRequest), oldBucket, access.ReadPath{Bucket: testBucket, Key: *key})
-	f.expectEqual("error of a signed read", err, index.ErrNoSuchBucket)
+	f.expectEqual("error of a signed read", err, model.ErrNoSuchBucket)
 
 	getError := func(_ any, err error) error { return err }
 	for operationName, err := range map[string]error{

@@ -10,7 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 const (
@@ -22,9 +22,9 @@ const (
 
 // findRedirect returns a private URL with which a node answers read as the gateway would, or "".
 func (b *objectBackend) findRedirect(
-	bucket *index.Bucket,
+	bucket *model.Bucket,
 	read objectRead,
-	object *index.Object,
+	object *model.Object,
 	expiresAt time.Time,
 ) string {
 	if bucket.RedirectURL == "" || len(object.Extents) != 1 || object.SizeBytes <= minRedirectBytes ||
@@ -54,7 +54,7 @@ func (b *objectBackend) findRedirect(
 }
 
 // listsVideoETag reports whether list has the ETag with which a node answers a redirected read of object.
-func listsVideoETag(list *string, object *index.Object) bool {
+func listsVideoETag(list *string, object *model.Object) bool {
 	if list == nil || len(object.Extents) != 1 {
 		return false
 	}
@@ -65,14 +65,14 @@ func listsVideoETag(list *string, object *index.Object) bool {
 
 // limitRedirectExpiry returns the time until which a cache may keep a redirect. After an overwrite, its target lasts
 // only for the collection delay, half of which is left for the download.
-func (b *objectBackend) limitRedirectExpiry(bucket *index.Bucket, expiresAt time.Time) time.Time {
+func (b *objectBackend) limitRedirectExpiry(bucket *model.Bucket, expiresAt time.Time) time.Time {
 	lifetime := b.Index.GetCollectionDelay()/2 - time.Duration(bucket.StaleSeconds)*time.Second
 	return time.Now().Add(min(lifetime, time.Until(expiresAt)))
 }
 
 // restrictsCaching reports whether object allows less than the Cache-Control of a node: public, and by default for
 // defaultMaxAge or the URL's lifetime.
-func restrictsCaching(object *index.Object, lifetime time.Duration) bool {
+func restrictsCaching(object *model.Object, lifetime time.Duration) bool {
 	for name, value := range parseDirectives(object.Headers[cacheControlHeader]) {
 		switch name {
 		case "no-store", "no-cache", "private":

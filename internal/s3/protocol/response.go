@@ -8,7 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/middlewares"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // maxResponseBytes is the size above which the library replaces the XML that it has encoded with a 500.
@@ -37,7 +37,7 @@ func correctLastPage(c fiber.Ctx) {
 
 // setVary keeps a cache from answering an allowed origin with a response that has no CORS headers.
 // The library sets the header only together with those.
-func setVary(request *fasthttp.RequestCtx, bucket *index.Bucket) {
+func setVary(request *fasthttp.RequestCtx, bucket *model.Bucket) {
 	if len(bucket.CORS) > 0 && (request.IsGet() || request.IsHead()) {
 		request.Response.Header.Set("Vary", middlewares.VaryHdr)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -190,7 +191,7 @@ func TestResponseMayExceedTheLimitOfTheLibrary(t *testing.T) {
 		key := strconv.Itoa(keyIndex) + strings.Repeat(`"`, 1020)
 		deletion += "<Object><Key>" + key + "</Key></Object>"
 		writes.Go(func() error {
-			_, err := f.names.Submit(t.Context(), index.Request{PutObject: &index.PutObject{Bucket: testBucket, Key: key}})
+			_, err := f.names.Submit(t.Context(), model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key}})
 			return err
 		})
 	}
@@ -223,8 +224,8 @@ func TestBucketWithCORSRulesVariesByOrigin(t *testing.T) {
 
 func TestRedirectEndsBeforeItsTargetAndAcceptsItsETag(t *testing.T) {
 	f := startFixture(t)
-	_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
-		Name: testBucket, Fields: index.FieldRedirectURL, Settings: index.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
+	_, err := f.names.Submit(t.Context(), model.Request{UpdateBucket: &model.UpdateBucket{
+		Name: testBucket, Fields: model.FieldRedirectURL, Settings: model.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
 	}})
 	f.requireSuccess(err)
 	input := newPut("clip", generateContent(minRedirectBytes+1))

@@ -9,7 +9,7 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
 
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // plainGetKey stores the "BUCKET/KEY" of a request that needs no other action than s3:GetObject.
@@ -51,7 +51,7 @@ func getResource(c fiber.Ctx) string {
 
 // authorizePlainGet spares the library from parsing the policy for an authenticated GetObject below a prefix that the
 // policy allows without any condition or Deny. In that operation, IsRoot has no other effect than to skip the policy.
-func (b *objectBackend) authorizePlainGet(ctx context.Context, bucket *index.Bucket) {
+func (b *objectBackend) authorizePlainGet(ctx context.Context, bucket *model.Bucket) {
 	resource, isPlainGet := ctx.Value(plainGetKey{}).(string)
 	accessKey := getAccessKey(ctx)
 	if !isPlainGet || accessKey == "" || accessKey == b.RootAccessKey || len(bucket.Policy) == 0 {

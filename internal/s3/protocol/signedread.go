@@ -18,7 +18,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/extents"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
 // defaultMaxAge applies to a signed read of an object without a max-age, unless it is a playlist.
@@ -51,7 +51,7 @@ func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 	return s.sendObject(c, bucket, signedPath)
 }
 
-func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access.ReadPath) error {
+func (s *Server) sendObject(c fiber.Ctx, bucket *model.Bucket, signedPath access.ReadPath) error {
 	pinBucket(c.RequestCtx(), bucket)
 	read := objectRead{
 		bucket:        signedPath.Bucket,
@@ -88,14 +88,14 @@ func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access
 }
 
 // authorizeReadPath gives an absent bucket the same answer as a wrong signature.
-func (s *Server) authorizeReadPath(path string) (access.ReadPath, *index.Bucket, error) {
+func (s *Server) authorizeReadPath(path string) (access.ReadPath, *model.Bucket, error) {
 	signedPath, err := access.ParseReadPath(path)
 	if err != nil {
 		return signedPath, nil, newError(http.StatusForbidden, "AccessDenied", "The URL is malformed: %v.", err)
 	}
 	bucket, err := s.backend.Index.GetBucket(indexContext, signedPath.Bucket)
 	switch {
-	case err != nil && !errors.Is(err, index.ErrNoSuchBucket):
+	case err != nil && !errors.Is(err, model.ErrNoSuchBucket):
 	case err != nil || !signedPath.IsSignedByAny(bucket.ReadKeys):
 		err = newError(http.StatusForbidden, "AccessDenied", "The URL's signature matches no read key of the bucket.")
 	case !time.Now().Before(signedPath.ExpiresAt):
@@ -130,13 +130,13 @@ func writeSelection(c fiber.Ctx, selected selection, body *extents.Reader) {
 }
 
 // isPlaylist reports whether a player resolves relative paths against the object's URL.
-func isPlaylist(key string, object *index.Object) bool {
+func isPlaylist(key string, object *model.Object) bool {
 	contentType := strings.ToLower(object.Headers[contentTypeHeader])
 	return strings.Contains(contentType, "mpegurl") || strings.Contains(contentType, "dash+xml") ||
 		slices.Contains([]string{".m3u8", ".m3u", ".mpd"}, strings.ToLower(filepath.Ext(key)))
 }
 
-func setCacheControl(c fiber.Ctx, signedPath access.ReadPath, object *index.Object) {
+func setCacheControl(c fiber.Ctx, signedPath access.ReadPath, object *model.Object) {
 	cacheControl := object.Headers[cacheControlHeader]
 	if isPlaylist(signedPath.Key, object) {
 		// A live playlist is overwritten every few seconds. The object's own max-age follows, and takes precedence.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/extents"
-	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -22,8 +22,8 @@ func startPausedDownload(t *testing.T) (f *fixture, body io.Reader, content stri
 	t.Parallel()
 	f, content = startGateway(t, 3*time.Second), generateContent(24<<20) // It exceeds the socket buffers.
 	policy := `{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/*"}]}`
-	_, err := f.names.Submit(t.Context(), index.Request{
-		CreateBucket: &index.CreateBucket{Name: testBucket, Settings: index.BucketSettings{Policy: []byte(policy)}},
+	_, err := f.names.Submit(t.Context(), model.Request{
+		CreateBucket: &model.CreateBucket{Name: testBucket, Settings: model.BucketSettings{Policy: []byte(policy)}},
 	})
 	f.requireSuccess(err)
 	f.putObject(newPut("clip", content))
@@ -63,7 +63,7 @@ func TestNewConnectionReplacesPausedDownload(t *testing.T) {
 
 func TestNewDownloadReplacesPausedDownload(t *testing.T) {
 	f, body, content := startPausedDownload(t)
-	inline := []index.Extent{{Inline: make([]byte, videoid.ChunkBytes+1), SizeBytes: videoid.ChunkBytes + 1}}
+	inline := []model.Extent{{Inline: make([]byte, videoid.ChunkBytes+1), SizeBytes: videoid.ChunkBytes + 1}}
 	for {
 		reader, err := f.extents.OpenRange(inline, 0, inline[0].SizeBytes)
 		if errors.Is(err, extents.ErrBusy) {

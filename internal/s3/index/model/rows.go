@@ -1,4 +1,6 @@
-package index
+// Package model defines what the S3 index stores (rows.go) and the requests that change it (requests.go), with
+// their limits and refusals. It performs no I/O.
+package model
 
 import "time"
 

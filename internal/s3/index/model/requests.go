@@ -1,10 +1,10 @@
-package index
+package model
 
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false -o requests_gen.go
 
-// Limits of a request. Submit returns ErrInvalidRequest above them.
+// Limits of a request. Index.Submit returns ErrInvalidRequest above them.
 const (
 	MaxKeyBytes    = 1024
 	MaxInlineBytes = 4096
@@ -231,7 +231,7 @@ const (
 	ErrAccessKeyExists    Refusal = "access key already exists"
 	ErrInvalidRequest     Refusal = "invalid index request"
 
-	// Submit reports these two as ErrUnavailable.
-	errDeadlinePassed Refusal = "request reached the writer after its deadline"
-	errServerChanged  Refusal = "the primary database has changed since the request"
+	// Index.Submit reports these two as ErrUnavailable.
+	ErrDeadlinePassed Refusal = "request reached the writer after its deadline"
+	ErrServerChanged  Refusal = "the primary database has changed since the request"
 )

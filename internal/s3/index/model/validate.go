@@ -1,4 +1,4 @@
-package index
+package model
 
 import (
 	"errors"
@@ -10,8 +10,8 @@ import (
 
 const maxNameBytes = 255
 
-// validateRequest checks everything that does not depend on the stored rows.
-func validateRequest(request Request) error {
+// ValidateRequest checks everything that does not depend on the stored rows.
+func ValidateRequest(request Request) error {
 	operationCount := 0
 	for _, field := range reflect.ValueOf(request).Fields() {
 		if field.Kind() == reflect.Pointer && !field.IsNil() {
@@ -68,7 +68,7 @@ func validateExtents(extents []Extent, expectedBytes int64) error {
 			return fmt.Errorf("extentIndex=%d: %w", extentIndex, err)
 		}
 	}
-	if actualBytes := sumExtentBytes(extents); actualBytes != expectedBytes {
+	if actualBytes := SumExtentBytes(extents); actualBytes != expectedBytes {
 		return fmt.Errorf("extents have actualBytes=%d, expectedBytes=%d", actualBytes, expectedBytes)
 	}
 	return nil
@@ -105,7 +105,8 @@ func validateCompletedParts(parts []CompletedPart) error {
 	return validateRange("lastPartNumber", previousNumber, MaxPartNumber)
 }
 
-func sumExtentBytes(extents []Extent) (sizeBytes int64) {
+// SumExtentBytes returns the size of the object or part that consists of extents.
+func SumExtentBytes(extents []Extent) (sizeBytes int64) {
 	for _, extent := range extents {
 		sizeBytes += extent.SizeBytes
 	}
