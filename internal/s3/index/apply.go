@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -43,7 +44,7 @@ func computeCounterDeltas(changes changeSet, previousRows map[string]row) (count
 }
 
 func (d counterDeltas) addRow(countedRow row, sign int64) error {
-	if !countedRow.isPresent() || getKind(countedRow.Key) != kindObject && getKind(countedRow.Key) != kindPart {
+	if !countedRow.isPresent() || rowkey.GetKind(countedRow.Key) != rowkey.KindObject && rowkey.GetKind(countedRow.Key) != rowkey.KindPart {
 		return nil
 	}
 	extents, err := decodeExtents(countedRow)
@@ -53,9 +54,9 @@ func (d counterDeltas) addRow(countedRow row, sign int64) error {
 	for _, videoID := range listVideoIDs(extents) {
 		d.referenceCounts[videoID] += sign
 	}
-	bucketID := getBucketID(countedRow.Key)
+	bucketID := rowkey.GetBucketID(countedRow.Key)
 	usage := d.usages[bucketID]
-	if getKind(countedRow.Key) == kindObject {
+	if rowkey.GetKind(countedRow.Key) == rowkey.KindObject {
 		usage.ObjectCount += sign
 		usage.ObjectBytes += sign * model.SumExtentBytes(extents)
 	} else {
@@ -71,11 +72,11 @@ func decodeExtents(storedRow row) ([]model.Extent, error) {
 	switch {
 	case !storedRow.isPresent():
 		return nil, nil
-	case getKind(storedRow.Key) == kindObject:
+	case rowkey.GetKind(storedRow.Key) == rowkey.KindObject:
 		var content model.Content
 		err := decodeValue(storedRow.Content, &content)
 		return content.Extents, err
-	case getKind(storedRow.Key) == kindPart:
+	case rowkey.GetKind(storedRow.Key) == rowkey.KindPart:
 		var part model.Part
 		err := decodeValue(storedRow.Summary, &part)
 		return part.Extents, err

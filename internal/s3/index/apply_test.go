@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func TestLargeChangeSetIsAppliedInParts(t *testing.T) {
@@ -21,7 +22,7 @@ func TestLargeChangeSetIsAppliedInParts(t *testing.T) {
 			if keyIndex > 0 {
 				f.submitRequest(buildCopy(fmt.Sprint(keyIndex), "0", &object), nil)
 			}
-			rowKey := encodeObjectKey(f.validation.Load().findBucketID(testBucket), fmt.Sprint(keyIndex))
+			rowKey := rowkey.EncodeObjectKey(f.validation.Load().findBucketID(testBucket), fmt.Sprint(keyIndex))
 			changes.Rows = append(changes.Rows, row{Key: rowKey})
 		}
 		parts, err := splitChanges(t.Context(), f.database, changes)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -28,7 +29,7 @@ func limitSubmissions(
 	for submissionIndex, submitted := range submissions {
 		reads := &readSets[submissionIndex]
 		reads.addRequest(submitted.Request, findBucketID)
-		reads.rowKeys = slices.DeleteFunc(reads.rowKeys, func(rowKey string) bool { return getKind(rowKey) != kindObject })
+		reads.rowKeys = slices.DeleteFunc(reads.rowKeys, func(rowKey string) bool { return rowkey.GetKind(rowKey) != rowkey.KindObject })
 		for _, rowKey := range reads.rowKeys {
 			objectKeys = append(objectKeys, []byte(rowKey))
 		}
@@ -53,7 +54,7 @@ func limitSubmissions(
 			delete(sizesByKey, rowKey)
 		}
 		for _, prefix := range reads.partPrefixes {
-			sizeBytes, err := measureParts(ctx, q, getPrefixRange(prefix))
+			sizeBytes, err := measureParts(ctx, q, rowkey.GetPrefixRange(prefix))
 			if err != nil {
 				return nil, err
 			}
@@ -80,20 +81,20 @@ func measureObjects(ctx context.Context, q sqldb.Querier, rowKeys []any) (sizesB
 	return sizesByKey, err
 }
 
-func measureParts(ctx context.Context, q sqldb.Querier, keys keyRange) (sizeBytes int64, err error) {
+func measureParts(ctx context.Context, q sqldb.Querier, keys rowkey.Range) (sizeBytes int64, err error) {
 	const statement = "SELECT coalesce(sum(length(summary)), 0) FROM s3_rows WHERE row_key >= ? AND row_key < ?"
-	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.start), []byte(keys.end)}, &sizeBytes)
+	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.Start), []byte(keys.End)}, &sizeBytes)
 	return sizeBytes, err
 }
 
 // measurePage returns the number of rows at the start of keys that reach maxLoadedBytes, or else scanPageRowCount.
-func measurePage(ctx context.Context, q sqldb.Querier, table string, keys keyRange) (rowCount int, err error) {
+func measurePage(ctx context.Context, q sqldb.Querier, table string, keys rowkey.Range) (rowCount int, err error) {
 	statement := `SELECT coalesce(min(row_count), $3) FROM (
 		SELECT count(*) OVER prefix AS row_count, sum(size_bytes) OVER prefix AS total_bytes FROM (
 			SELECT row_key, length(summary) + coalesce(length(content), 0) AS size_bytes FROM ` + table + `
 			WHERE row_key >= $1 AND row_key < $2 ORDER BY row_key LIMIT $3) AS sizes
 		WINDOW prefix AS (ORDER BY row_key)) AS totals WHERE total_bytes >= $4`
-	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.start), []byte(keys.end), scanPageRowCount, maxLoadedBytes}, &rowCount)
+	_, err = sqldb.QueryRow(ctx, q, statement, []any{[]byte(keys.Start), []byte(keys.End), scanPageRowCount, maxLoadedBytes}, &rowCount)
 	return rowCount, err
 }
 

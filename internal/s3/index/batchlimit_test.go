@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func testLargeDeletion(t testing.TB, f *fixture) {
@@ -27,7 +28,7 @@ func testLargeDeletion(t testing.TB, f *fixture) {
 
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
-	partBytes, err := measureParts(t.Context(), f.database, getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID)))
+	partBytes, err := measureParts(t.Context(), f.database, rowkey.GetPrefixRange(rowkey.EncodePartPrefix(bucket.ID, name.UploadID)))
 	requireSuccess(t, err)
 	requireEqual(t, "partBytes exceeds a video's ID", partBytes > int64(len(f.videos.IssueID("", 1))), true)
 }
@@ -48,7 +49,7 @@ func testScanOfLargeObjects(t testing.TB, f *fixture) {
 	keys, objectBytes := f.putLargeObjects()
 	f.putObject("small", "text")
 	rowCount := 0
-	requireSuccess(t, scanRange(t.Context(), f.database, scanRowsStatement, getPrefixRange(kindObject), func(rows []row) error {
+	requireSuccess(t, scanRange(t.Context(), f.database, scanRowsStatement, rowkey.GetPrefixRange(rowkey.KindObject), func(rows []row) error {
 		rowCount += len(rows)
 		if (len(rows)-2)*objectBytes > maxLoadedBytes {
 			t.Errorf("a page has rowCount=%d with objectBytes=%d", len(rows), objectBytes)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -103,7 +104,7 @@ func (f *fixture) preloadNames(nameCount int) {
 			const videoKeyOffset = 5
 			binary.BigEndian.PutUint32(id[videoKeyOffset:], position)
 			object.Extents[0].VideoID = id.String()
-			rowKey := encodeObjectKey(bucket.ID, fmt.Sprintf("users/%08x/videos/%09d/360p.mp4", position, nameIndex))
+			rowKey := rowkey.EncodeObjectKey(bucket.ID, fmt.Sprintf("users/%08x/videos/%09d/360p.mp4", position, nameIndex))
 			page.Rows = append(page.Rows, row{rowKey, encodeValue(&object.Summary), encodeValue(&object.Content)})
 		}
 		requireSuccess(f.t, sqldb.RunLongTransaction(ctx, f.database, func(q sqldb.Querier) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -176,7 +177,7 @@ func (c *consistencyCheck) checkRows(ctx context.Context) (journalErr, err error
 	}
 	comparison, replay := c.startComparison(ctx, slices.Concat(c.inventory.videos, videos), start)
 	c.neededIDs = replay.CollectVideoIDs()
-	err = scanRange(ctx, c.database, scanRowsStatement, allRows, func(rows []row) error {
+	err = scanRange(ctx, c.database, scanRowsStatement, rowkey.AllRows, func(rows []row) error {
 		comparison.addScannedRows(ctx, rows)
 		return c.checkExtents(ctx, rows)
 	})
@@ -204,7 +205,7 @@ func (c *consistencyCheck) checkExtents(ctx context.Context, rows []row) error {
 			videoIDs = append(videoIDs, videoID)
 			rowKeys = append(rowKeys, scannedRow.Key)
 		}
-		if getKind(scannedRow.Key) == kindObject {
+		if rowkey.GetKind(scannedRow.Key) == rowkey.KindObject {
 			c.report.ObjectCount++
 		}
 	}
@@ -237,7 +238,7 @@ func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID stri
 		return err
 	}
 	extent := describeExtent(rowKey, videoID)
-	if bucket := c.validation.Load().bucketsByID[getBucketID(rowKey)]; bucket != nil {
+	if bucket := c.validation.Load().bucketsByID[rowkey.GetBucketID(rowKey)]; bucket != nil {
 		extent.Bucket = bucket.Name
 	}
 	if !isCounted {
@@ -253,10 +254,10 @@ func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID stri
 // describeExtent leaves Bucket empty.
 func describeExtent(rowKey, videoID string) MissingExtent {
 	extent := MissingExtent{VideoID: videoID}
-	if getKind(rowKey) == kindObject {
-		extent.Key = rowKey[bucketPrefixBytes:]
+	if rowkey.GetKind(rowKey) == rowkey.KindObject {
+		extent.Key = rowKey[rowkey.BucketPrefixBytes:]
 	} else {
-		extent.UploadID, _ = decodeTerminatedKey(rowKey)
+		extent.UploadID, _ = rowkey.DecodeTerminatedKey(rowKey)
 	}
 	return extent
 }

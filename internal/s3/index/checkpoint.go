@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -208,7 +209,7 @@ func (x *Index) uploadPages(
 		}
 		pageBytes += sizeBytes
 	}
-	scanErr := scanRange(ctx, database, scanRowsStatement, allRows, func(scannedRows []row) error {
+	scanErr := scanRange(ctx, database, scanRowsStatement, rowkey.AllRows, func(scannedRows []row) error {
 		comparison.addScannedRows(ctx, scannedRows)
 		for _, scannedRow := range scannedRows {
 			reserveBytes(scannedRow.getSizeBytes())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -76,7 +77,7 @@ func testDamagedSummary(t testing.TB, f *fixture) {
 	f.flipLastBit("s3_rows", "summary", "content IS NOT NULL")
 	_, err := f.List(t.Context(), testBucket, ListQuery{Limit: 1})
 	requireError(t, err, ErrDamagedDatabase)
-	keys := getPrefixRange(kindObject)
+	keys := rowkey.GetPrefixRange(rowkey.KindObject)
 	_, _, err = readVersionedRange(t.Context(), f.database, skipScanStatements[f.database.GetEngine()], keys, 9, 1, []byte("/"))
 	requireError(t, err, ErrDamagedDatabase)
 }
@@ -130,7 +131,7 @@ type rowRead func(sqldb.Querier) (any, error)
 // listRowReads returns each kind of read, for the given keys and for the ranges between them.
 func listRowReads(t *testing.T, rowKeys []string) (reads []rowRead) {
 	for keyIndex, rowKey := range rowKeys {
-		keys := keyRange{rowKey, rowKeys[min(keyIndex+3, len(rowKeys)-1)] + "\x00"}
+		keys := rowkey.Range{Start: rowKey, End: rowKeys[min(keyIndex+3, len(rowKeys)-1)] + "\x00"}
 		reads = append(reads, func(q sqldb.Querier) (any, error) {
 			storedRow, _, err := readVersionedRow(t.Context(), q, rowKey, time.Minute)
 			return storedRow, err

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -93,7 +94,7 @@ func (c *rowComparison) addScannedRows(ctx context.Context, rows []row) {
 // finishComparison returns errDifferentRows if a row differs that no batch has changed during the scan. videos has the
 // segments of those batches, up to that of end. The result is nil if it sets c.journalErr.
 func (c *rowComparison) finishComparison(ctx context.Context, videos []journal.Video, end head) error {
-	c.loadPagesThrough(ctx, allRows.end)
+	c.loadPagesThrough(ctx, rowkey.AllRows.End)
 	for rowKey, hash := range c.expectedHashes {
 		if hash != 0 {
 			c.differingKeys[rowKey] = true

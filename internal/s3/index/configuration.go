@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -21,7 +22,7 @@ type configuration struct {
 
 // loadConfiguration fails unless the result reflects minVersion.
 func (s *storage) loadConfiguration(ctx context.Context, minVersion rowVersion) (*configuration, error) {
-	rows, version, err := readVersionedRange(ctx, s.database, scanSummariesStatement, configurationRows, math.MaxInt32)
+	rows, version, err := readVersionedRange(ctx, s.database, scanSummariesStatement, rowkey.ConfigurationRows, math.MaxInt32)
 	if err := cmp.Or(err, minVersion.checkSuccessor(version)); err != nil {
 		return nil, err
 	}
@@ -32,7 +33,7 @@ func (s *storage) loadConfiguration(ctx context.Context, minVersion rowVersion) 
 	}
 	for _, storedRow := range rows {
 		addRow := loaded.addAccessKey
-		if getKind(storedRow.Key) == kindBucket {
+		if rowkey.GetKind(storedRow.Key) == rowkey.KindBucket {
 			addRow = loaded.addBucket
 		}
 		if err := addRow(storedRow.Summary, s.key); err != nil {
@@ -125,12 +126,12 @@ func (x *Index) GetBucket(ctx context.Context, name string) (*model.Bucket, erro
 func (x *Index) findCurrentBucket(ctx context.Context, name string) (*model.Bucket, error) {
 	last := x.validation.Load()
 	if bucket := last.buckets[name]; bucket != nil && x.options.IsGateway {
-		isInherited := len(last.inheritedKeys) > 0 && last.hasInheritedKey(getSingleKeyRange(kindBucket+name))
+		isInherited := len(last.inheritedKeys) > 0 && last.hasInheritedKey(rowkey.GetSingleKeyRange(rowkey.KindBucket+name))
 		if !isInherited && last.getAge() < max(last.maxAge, time.Duration(bucket.StaleSeconds)*time.Second) {
 			return bucket, nil
 		}
 	}
-	current, err := x.validateRows(ctx, getSingleKeyRange(kindBucket+name))
+	current, err := x.validateRows(ctx, rowkey.GetSingleKeyRange(rowkey.KindBucket+name))
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +140,7 @@ func (x *Index) findCurrentBucket(ctx context.Context, name string) (*model.Buck
 
 // ListBuckets returns all buckets in the order of their names.
 func (x *Index) ListBuckets(ctx context.Context) ([]*model.Bucket, error) {
-	current, err := x.validateRows(ctx, getPrefixRange(kindBucket))
+	current, err := x.validateRows(ctx, rowkey.GetPrefixRange(rowkey.KindBucket))
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +149,7 @@ func (x *Index) ListBuckets(ctx context.Context) ([]*model.Bucket, error) {
 
 // GetAccessKey returns an access key from memory, or ErrNoSuchAccessKey.
 func (x *Index) GetAccessKey(ctx context.Context, id string) (*model.AccessKey, error) {
-	current, err := x.validateRows(ctx, getSingleKeyRange(kindAccessKey+id))
+	current, err := x.validateRows(ctx, rowkey.GetSingleKeyRange(rowkey.KindAccessKey+id))
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +158,7 @@ func (x *Index) GetAccessKey(ctx context.Context, id string) (*model.AccessKey, 
 
 // ListAccessKeys returns all access keys in the order of their IDs.
 func (x *Index) ListAccessKeys(ctx context.Context) ([]*model.AccessKey, error) {
-	current, err := x.validateRows(ctx, getPrefixRange(kindAccessKey))
+	current, err := x.validateRows(ctx, rowkey.GetPrefixRange(rowkey.KindAccessKey))
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 const (
@@ -40,7 +41,7 @@ type evaluation struct {
 	writtenBytes int
 	// objectCounts includes the effect of writtenRows.
 	objectCounts map[int64]int64
-	// partKeys maps a result of encodePartPrefix to the parts that are in the snapshot or were written.
+	// partKeys maps a result of EncodePartPrefix to the parts that are in the snapshot or were written.
 	partKeys    map[string][]string
 	newVideoIDs []string
 }
@@ -162,8 +163,8 @@ func (e *evaluation) deleteRow(rowKey string) {
 }
 
 func (e *evaluation) registerPartKey(rowKey string) {
-	if getKind(rowKey) == kindPart {
-		prefix := getPartPrefix(rowKey)
+	if rowkey.GetKind(rowKey) == rowkey.KindPart {
+		prefix := rowkey.GetPartPrefix(rowKey)
 		e.partKeys[prefix] = append(e.partKeys[prefix], rowKey)
 	}
 }
@@ -175,7 +176,7 @@ func (e *evaluation) buildBatch() (batch, error) {
 		writtenRow := e.writtenRows[rowKey]
 		built.Changes.Rows = append(built.Changes.Rows, writtenRow)
 		// Gateways hold every configuration row, so they also know which ones are absent.
-		if configurationRows.containsKey(rowKey) || getKind(rowKey) == kindObject && e.snapshot.rows[rowKey].isPresent() {
+		if rowkey.ConfigurationRows.Contains(rowKey) || rowkey.GetKind(rowKey) == rowkey.KindObject && e.snapshot.rows[rowKey].isPresent() {
 			built.Outcome.InvalidatedKeys = append(built.Outcome.InvalidatedKeys, rowKey)
 		}
 		extents, err := decodeExtents(writtenRow)

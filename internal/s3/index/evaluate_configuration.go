@@ -4,15 +4,16 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func (e *evaluation) readBucket(name string) (bucket model.Bucket, err error) {
-	err = e.readSummary(kindBucket+name, &bucket, model.ErrNoSuchBucket)
+	err = e.readSummary(rowkey.KindBucket+name, &bucket, model.ErrNoSuchBucket)
 	return bucket, err
 }
 
 func (e *evaluation) checkAuthorization(authorization model.Authorization) error {
-	if id := authorization.AccessKeyID; id != "" && !e.readRow(kindAccessKey+id).isPresent() {
+	if id := authorization.AccessKeyID; id != "" && !e.readRow(rowkey.KindAccessKey+id).isPresent() {
 		return model.ErrNoSuchAccessKey
 	}
 	for name, expectedID := range authorization.BucketIDs {
@@ -28,11 +29,11 @@ func (e *evaluation) checkAuthorization(authorization model.Authorization) error
 }
 
 func (e *evaluation) writeBucket(bucket *model.Bucket) {
-	e.writeRow(row{Key: kindBucket + bucket.Name, Summary: encodeValue(bucket)})
+	e.writeRow(row{Key: rowkey.KindBucket + bucket.Name, Summary: encodeValue(bucket)})
 }
 
 func (e *evaluation) createBucket(request *model.CreateBucket) error {
-	if e.readRow(kindBucket + request.Name).isPresent() {
+	if e.readRow(rowkey.KindBucket + request.Name).isPresent() {
 		return model.ErrBucketExists
 	}
 	e.writeBucket(&model.Bucket{Name: request.Name, ID: e.getSerialNumber(), CreatedAt: e.time, BucketSettings: request.Settings})
@@ -78,24 +79,24 @@ func (e *evaluation) deleteBucket(request *model.DeleteBucket) error {
 	if e.objectCounts[bucket.ID] > 0 {
 		return model.ErrBucketNotEmpty
 	}
-	e.deleteRow(kindBucket + request.Name)
+	e.deleteRow(rowkey.KindBucket + request.Name)
 	return nil
 }
 
 func (e *evaluation) createAccessKey(request *model.CreateAccessKey) error {
 	accessKey := request.AccessKey
-	if e.readRow(kindAccessKey + accessKey.ID).isPresent() {
+	if e.readRow(rowkey.KindAccessKey + accessKey.ID).isPresent() {
 		return model.ErrAccessKeyExists
 	}
 	accessKey.CreatedAt = e.time
-	e.writeRow(row{Key: kindAccessKey + accessKey.ID, Summary: encodeValue(&accessKey)})
+	e.writeRow(row{Key: rowkey.KindAccessKey + accessKey.ID, Summary: encodeValue(&accessKey)})
 	return nil
 }
 
 func (e *evaluation) deleteAccessKey(request *model.DeleteAccessKey) error {
-	if !e.readRow(kindAccessKey + request.ID).isPresent() {
+	if !e.readRow(rowkey.KindAccessKey + request.ID).isPresent() {
 		return model.ErrNoSuchAccessKey
 	}
-	e.deleteRow(kindAccessKey + request.ID)
+	e.deleteRow(rowkey.KindAccessKey + request.ID)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func TestWriterChecksTheAuthorization(t *testing.T) {
@@ -38,11 +39,11 @@ func TestExpirySparesRowsWhoseRuleWasRemoved(t *testing.T) {
 		f.putObject("key", "text")
 		name := f.createUpload("key")
 		for kind, expirePage := range map[string]func([]row) error{
-			kindObject: func(rows []row) error { return f.expireObjects(t.Context(), getLaterCalendar(2), rows) },
-			kindUpload: func(rows []row) error { return f.expireUploads(t.Context(), getLaterCalendar(2), rows) },
+			rowkey.KindObject: func(rows []row) error { return f.expireObjects(t.Context(), getLaterCalendar(2), rows) },
+			rowkey.KindUpload: func(rows []row) error { return f.expireUploads(t.Context(), getLaterCalendar(2), rows) },
 		} {
 			f.setLifecycle(model.LifecycleRule{ExpirationDays: 1, AbortUploadDays: 1})
-			rows, err := readRange(t.Context(), f.database, scanSummariesStatement, getPrefixRange(kind), 10)
+			rows, err := readRange(t.Context(), f.database, scanSummariesStatement, rowkey.GetPrefixRange(kind), 10)
 			requireSuccess(t, err)
 			resume := make(chan struct{})
 			f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func (e *evaluation) putObject(put *model.PutObject, result *model.Result) error {
@@ -45,7 +46,7 @@ func (e *evaluation) readCopySource(source *model.CopySource) (*model.Object, er
 	if err != nil {
 		return nil, err
 	}
-	sourceRow := e.readRow(encodeObjectKey(bucket.ID, source.Key))
+	sourceRow := e.readRow(rowkey.EncodeObjectKey(bucket.ID, source.Key))
 	if !sourceRow.isPresent() && source.Version == 0 {
 		return nil, model.ErrNoSuchKey
 	}
@@ -61,7 +62,7 @@ func (e *evaluation) readCopySource(source *model.CopySource) (*model.Object, er
 
 // writeObject sets the Version and ModifiedAt of object, and stores it if condition holds.
 func (e *evaluation) writeObject(bucketID int64, key string, object *model.Object, condition model.Condition) error {
-	rowKey := encodeObjectKey(bucketID, key)
+	rowKey := rowkey.EncodeObjectKey(bucketID, key)
 	if err := e.checkCondition(rowKey, condition); err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (e *evaluation) deleteObjects(request *model.DeleteObjects, result *model.R
 	}
 	result.KeyRefusals = make([]model.Refusal, len(request.Objects))
 	for keyIndex, deletion := range request.Objects {
-		rowKey := encodeObjectKey(bucket.ID, deletion.Key)
+		rowKey := rowkey.EncodeObjectKey(bucket.ID, deletion.Key)
 		err := e.checkCondition(rowKey, deletion.Condition)
 		if err == nil && deletion.ExpiryAgeDays != 0 && !isObjectExpired(&bucket, deletion.Key, deletion.ExpiryAgeDays) {
 			err = model.ErrPreconditionFailed

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -93,7 +94,7 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 
 // recountRows checks the counters of database, and returns a snapshot of all its rows.
 func recountRows(t *testing.T, database sqldb.Database) snapshot {
-	rows, err := readRange(t.Context(), database, scanRowsStatement, allRows, 1<<20)
+	rows, err := readRange(t.Context(), database, scanRowsStatement, rowkey.AllRows, 1<<20)
 	requireSuccess(t, err)
 	expectedCounters, err := computeCounterDeltas(changeSet{Rows: rows}, nil)
 	requireSuccess(t, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func (e *evaluation) createUpload(request *model.CreateUpload, result *model.Result) error {
@@ -16,7 +17,7 @@ func (e *evaluation) createUpload(request *model.CreateUpload, result *model.Res
 	upload.ID = fmt.Sprintf("%016x%x", e.getSerialNumber(), e.position.BatchID[:8])
 	upload.CreatedAt = e.time
 	upload.Completion = nil
-	e.writeRow(row{Key: encodeUploadKey(bucket.ID, upload.Key, upload.ID), Summary: encodeValue(&upload)})
+	e.writeRow(row{Key: rowkey.EncodeUploadKey(bucket.ID, upload.Key, upload.ID), Summary: encodeValue(&upload)})
 	result.UploadID = upload.ID
 	return nil
 }
@@ -29,15 +30,15 @@ func (e *evaluation) putPart(put *model.PutPart) error {
 	part := put.Part
 	part.Version = e.position.Sequence
 	part.ModifiedAt = e.time
-	e.writeRow(row{Key: encodePartKey(bucketID, put.UploadID, part.Number), Summary: encodeValue(&part)})
+	e.writeRow(row{Key: rowkey.EncodePartKey(bucketID, put.UploadID, part.Number), Summary: encodeValue(&part)})
 	return nil
 }
 
 func (e *evaluation) completeUpload(request *model.CompleteUpload, result *model.Result) error {
 	bucketID, upload, err := e.readUpload(request.UploadName)
-	uploadKey := encodeUploadKey(bucketID, request.Key, request.UploadID)
+	uploadKey := rowkey.EncodeUploadKey(bucketID, request.Key, request.UploadID)
 	if errors.Is(err, model.ErrNoSuchUpload) {
-		return e.repeatCompletion(getCompletionKey(uploadKey), request.Fingerprint, result)
+		return e.repeatCompletion(rowkey.GetCompletionKey(uploadKey), request.Fingerprint, result)
 	}
 	if err != nil {
 		return err
@@ -47,7 +48,7 @@ func (e *evaluation) completeUpload(request *model.CompleteUpload, result *model
 	if err != nil {
 		return err
 	}
-	if err := e.checkCondition(encodeObjectKey(bucketID, request.Key), upload.Condition); err != nil {
+	if err := e.checkCondition(rowkey.EncodeObjectKey(bucketID, request.Key), upload.Condition); err != nil {
 		return err
 	}
 	if err := e.writeObject(bucketID, request.Key, &object, request.Condition); err != nil {
@@ -56,7 +57,7 @@ func (e *evaluation) completeUpload(request *model.CompleteUpload, result *model
 	e.deleteParts(bucketID, upload.ID)
 	upload.Completion = &model.Completion{Fingerprint: request.Fingerprint, Summary: object.Summary}
 	e.deleteRow(uploadKey)
-	e.writeRow(row{Key: getCompletionKey(uploadKey), Summary: encodeValue(&upload)})
+	e.writeRow(row{Key: rowkey.GetCompletionKey(uploadKey), Summary: encodeValue(&upload)})
 	return nil
 }
 
@@ -77,7 +78,7 @@ func (e *evaluation) concatenateParts(bucketID int64, request *model.CompleteUpl
 	var extents []model.Extent
 	for _, completedPart := range request.Parts {
 		var part model.Part
-		partKey := encodePartKey(bucketID, request.UploadID, completedPart.Number)
+		partKey := rowkey.EncodePartKey(bucketID, request.UploadID, completedPart.Number)
 		if err := e.readSummary(partKey, &part, model.ErrInvalidPart); err != nil {
 			return nil, err
 		}
@@ -101,14 +102,14 @@ func (e *evaluation) abortUpload(request *model.AbortUpload) error {
 		return err
 	}
 	e.deleteParts(bucketID, request.UploadID)
-	e.deleteRow(encodeUploadKey(bucketID, request.Key, request.UploadID))
+	e.deleteRow(rowkey.EncodeUploadKey(bucketID, request.Key, request.UploadID))
 	return nil
 }
 
 func (e *evaluation) expireUpload(request *model.ExpireUpload) error {
-	uploadKey := encodeUploadKey(request.BucketID, request.Key, request.UploadID)
+	uploadKey := rowkey.EncodeUploadKey(request.BucketID, request.Key, request.UploadID)
 	if request.IsCompleted {
-		uploadKey = getCompletionKey(uploadKey)
+		uploadKey = rowkey.GetCompletionKey(uploadKey)
 	}
 	var upload model.Upload
 	if err := e.readSummary(uploadKey, &upload, model.ErrNoSuchUpload); err != nil {
@@ -131,12 +132,12 @@ func (e *evaluation) readUpload(name model.UploadName) (bucketID int64, upload m
 	if err != nil {
 		return 0, model.Upload{}, err
 	}
-	err = e.readSummary(encodeUploadKey(bucket.ID, name.Key, name.UploadID), &upload, model.ErrNoSuchUpload)
+	err = e.readSummary(rowkey.EncodeUploadKey(bucket.ID, name.Key, name.UploadID), &upload, model.ErrNoSuchUpload)
 	return bucket.ID, upload, err
 }
 
 func (e *evaluation) deleteParts(bucketID int64, uploadID string) {
-	for _, partKey := range e.partKeys[encodePartPrefix(bucketID, uploadID)] {
+	for _, partKey := range e.partKeys[rowkey.EncodePartPrefix(bucketID, uploadID)] {
 		e.deleteRow(partKey)
 	}
 }

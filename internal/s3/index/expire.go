@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 const (
@@ -96,19 +97,19 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 		return err
 	}
 	scan := func(prefix string, expirePage func(context.Context, calendar, []row) error) error {
-		return scanRange(ctx, database, scanSummariesStatement, getPrefixRange(prefix), func(rows []row) error {
+		return scanRange(ctx, database, scanSummariesStatement, rowkey.GetPrefixRange(prefix), func(rows []row) error {
 			wait.Sleep(ctx, expiryPagePeriod)
 			return expirePage(ctx, today, rows)
 		})
 	}
 	for _, bucket := range buckets {
 		for _, prefix := range listExpiringPrefixes(bucket.Lifecycle) {
-			if err := scan(encodeObjectKey(bucket.ID, prefix), x.expireObjects); err != nil {
+			if err := scan(rowkey.EncodeObjectKey(bucket.ID, prefix), x.expireObjects); err != nil {
 				return err
 			}
 		}
 	}
-	if err := errors.Join(scan(kindUpload, x.expireUploads), scan(kindCompletion, x.expireUploads)); err != nil {
+	if err := errors.Join(scan(rowkey.KindUpload, x.expireUploads), scan(rowkey.KindCompletion, x.expireUploads)); err != nil {
 		return err
 	}
 	_, err = database.Execute(ctx, "UPDATE s3_head SET expired_at = ?", today.getMidnight().UnixMilli())
@@ -118,11 +119,11 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 // expireObjects deletes the expired objects among rows of one bucket. The writer evaluates the rules again,
 // and spares an object that was replaced after the scan read it.
 func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) error {
-	current, err := x.validateRows(ctx, getPrefixRange(kindBucket))
+	current, err := x.validateRows(ctx, rowkey.GetPrefixRange(rowkey.KindBucket))
 	if err != nil {
 		return err
 	}
-	bucket := current.bucketsByID[getBucketID(rows[0].Key)]
+	bucket := current.bucketsByID[rowkey.GetBucketID(rows[0].Key)]
 	if bucket == nil {
 		return nil
 	}
@@ -132,7 +133,7 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) e
 		if err := decodeValue(objectRow.Summary, &summary); err != nil {
 			return err
 		}
-		key, ageDays := objectRow.Key[bucketPrefixBytes:], today.getAgeDays(summary.ModifiedAt)
+		key, ageDays := objectRow.Key[rowkey.BucketPrefixBytes:], today.getAgeDays(summary.ModifiedAt)
 		if isObjectExpired(bucket, key, ageDays) {
 			request.Objects = append(request.Objects, model.Deletion{Key: key, Condition: model.Condition{IfVersion: summary.Version}, ExpiryAgeDays: ageDays})
 		}
@@ -162,7 +163,7 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) e
 			return err
 		}
 		request := &model.ExpireUpload{
-			BucketID: getBucketID(uploadRow.Key), Key: upload.Key, UploadID: upload.ID,
+			BucketID: rowkey.GetBucketID(uploadRow.Key), Key: upload.Key, UploadID: upload.ID,
 			IsCompleted: upload.Completion != nil, AgeDays: today.getUploadAgeDays(upload),
 		}
 		if bucket := current.bucketsByID[request.BucketID]; bucket != nil {

@@ -15,7 +15,7 @@ import (
 // These types are stored in the database or the journal as MessagePack maps, whose keys are the
 // field names. A release may add a field. Any other change needs a new schema or journal version.
 
-// row is an object, upload, part, bucket or access key in its stored form. keys.go defines Key.
+// row is an object, upload, part, bucket or access key in its stored form. Package rowkey defines Key.
 type row struct {
 	Key string `msg:"k"`
 	// Summary is what a listing reads: the Summary of an object, or all of another row.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -69,13 +70,13 @@ func (p *rebuildPlan) inheritLastBatch(ctx context.Context) error {
 	return nil
 }
 
-func (v *validation) hasInheritedKey(keys keyRange) bool {
-	keyIndex, _ := slices.BinarySearch(v.inheritedKeys, keys.start)
-	return keyIndex < len(v.inheritedKeys) && v.inheritedKeys[keyIndex] < keys.end
+func (v *validation) hasInheritedKey(keys rowkey.Range) bool {
+	keyIndex, _ := slices.BinarySearch(v.inheritedKeys, keys.Start)
+	return keyIndex < len(v.inheritedKeys) && v.inheritedKeys[keyIndex] < keys.End
 }
 
 // awaitInheritedRows returns the result of the first poll in which no inherited batch changes a row of keys.
-func (x *Index) awaitInheritedRows(ctx context.Context, keys keyRange) (*validation, error) {
+func (x *Index) awaitInheritedRows(ctx context.Context, keys rowkey.Range) (*validation, error) {
 	current := x.validation.Load()
 	if !current.hasInheritedKey(keys) {
 		return current, nil

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -48,11 +49,11 @@ func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (P
 	scanner := listScanner[model.Summary]{
 		query:          query,
 		allowsSkipScan: true,
-		encodePrefix:   func(prefix string) string { return encodeObjectKey(bucket.ID, prefix) },
-		decodeKey:      func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
+		encodePrefix:   func(prefix string) string { return rowkey.EncodeObjectKey(bucket.ID, prefix) },
+		decodeKey:      func(rowKey string) (string, string) { return rowKey[rowkey.BucketPrefixBytes:], "" },
 		decodeValue:    func(encoded []byte, summary *model.Summary) error { return decodeValue(encoded, summary) },
 	}
-	return scanner.readNearestPage(ctx, x, encodeObjectKey(bucket.ID, query.After))
+	return scanner.readNearestPage(ctx, x, rowkey.EncodeObjectKey(bucket.ID, query.After))
 }
 
 // ListUploads returns a page of a bucket's uploads that are not completed, or ErrNoSuchBucket.
@@ -62,16 +63,18 @@ func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQu
 		return Page[model.Upload]{}, err
 	}
 	scanner := listScanner[model.Upload]{
-		query:        query,
-		encodePrefix: func(prefix string) string { return encodeBucketPrefix(kindUpload, bucket.ID) + escapeString(prefix) },
-		decodeKey:    decodeTerminatedKey,
-		decodeValue:  func(encoded []byte, upload *model.Upload) error { return decodeValue(encoded, upload) },
+		query: query,
+		encodePrefix: func(prefix string) string {
+			return rowkey.EncodeBucketPrefix(rowkey.KindUpload, bucket.ID) + rowkey.EscapeString(prefix)
+		},
+		decodeKey:   rowkey.DecodeTerminatedKey,
+		decodeValue: func(encoded []byte, upload *model.Upload) error { return decodeValue(encoded, upload) },
 	}
 	afterUploadID := query.AfterUploadID
 	if afterUploadID == "" {
 		afterUploadID = "\xff" // Follows every ID.
 	}
-	return scanner.readNearestPage(ctx, x, encodeUploadKey(bucket.ID, query.After, afterUploadID))
+	return scanner.readNearestPage(ctx, x, rowkey.EncodeUploadKey(bucket.ID, query.After, afterUploadID))
 }
 
 // listScanner builds a page from range scans of one kind of row.
@@ -89,15 +92,15 @@ type listScanner[T any] struct {
 	// usesSkipScan is set once most rows of a scan were in common prefixes. Each row of a skip scan costs more.
 	usesSkipScan bool
 	// remainingKeys starts after the last entry, or after all rows of the last common prefix.
-	remainingKeys keyRange
+	remainingKeys rowkey.Range
 	page          Page[T]
 }
 
 // readNearestPage uses the standby for a listing with a delimiter, which can take one statement for each
 // common prefix, and so too many round trips to a primary in another region.
 func (s *listScanner[T]) readNearestPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
-	s.remainingKeys = getPrefixRange(s.encodePrefix(s.query.Prefix))
-	s.remainingKeys.start = max(s.remainingKeys.start, afterRowKey+"\x00")
+	s.remainingKeys = rowkey.GetPrefixRange(s.encodePrefix(s.query.Prefix))
+	s.remainingKeys.Start = max(s.remainingKeys.Start, afterRowKey+"\x00")
 	polled, err := x.validateRows(ctx, s.remainingKeys)
 	if err != nil {
 		return Page[T]{}, err
@@ -113,11 +116,11 @@ func (s *listScanner[T]) readNearestPage(ctx context.Context, x *Index, afterRow
 
 // readStandbyPage fails unless the standby has every batch that the primary had at the call.
 func (s *listScanner[T]) readStandbyPage(ctx context.Context, x *Index) (Page[T], error) {
-	_, required, err := x.readPrimaryRow(ctx, allRows.end)
+	_, required, err := x.readPrimaryRow(ctx, rowkey.AllRows.End)
 	if err := cmp.Or(err, s.minVersion.checkSuccessor(required)); err != nil {
 		return Page[T]{}, err
 	}
-	_, actual := x.standby.readRow(ctx, allRows.end)
+	_, actual := x.standby.readRow(ctx, rowkey.AllRows.End)
 	if actual.databaseID != required.databaseID || actual.sequence < required.sequence {
 		return Page[T]{}, errors.New("the standby lags behind the primary")
 	}
@@ -174,7 +177,7 @@ func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit
 		return 0, wrapUnavailable(err)
 	}
 	for _, scannedRow := range rows {
-		if s.page.IsTruncated || scannedRow.Key < s.remainingKeys.start {
+		if s.page.IsTruncated || scannedRow.Key < s.remainingKeys.Start {
 			continue
 		}
 		if err := s.addRow(scannedRow); err != nil {
@@ -187,9 +190,9 @@ func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit
 func (s *listScanner[T]) addRow(scannedRow row) error {
 	key, uploadID := s.decodeKey(scannedRow.Key)
 	commonPrefix := findCommonPrefix(key, s.query)
-	s.remainingKeys.start = scannedRow.Key + "\x00"
+	s.remainingKeys.Start = scannedRow.Key + "\x00"
 	if commonPrefix != "" {
-		s.remainingKeys.start = getPrefixRange(s.encodePrefix(commonPrefix)).end
+		s.remainingKeys.Start = rowkey.GetPrefixRange(s.encodePrefix(commonPrefix)).End
 	}
 	switch {
 	case commonPrefix != "" && commonPrefix <= s.query.After:

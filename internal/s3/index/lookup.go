@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -27,7 +28,7 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Obje
 		return nil, err
 	}
 	if len(x.validation.Load().inheritedKeys) > 0 {
-		if _, err := x.awaitInheritedRows(ctx, getSingleKeyRange(encodeObjectKey(bucket.ID, key))); err != nil {
+		if _, err := x.awaitInheritedRows(ctx, rowkey.GetSingleKeyRange(rowkey.EncodeObjectKey(bucket.ID, key))); err != nil {
 			return nil, err
 		}
 	}
@@ -41,7 +42,7 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Obje
 	if bucket.StaleSeconds > 0 && x.standby != nil && x.validation.Load().getAge() > cacheValidity {
 		readRow = x.readRowWithoutPoll
 	}
-	objectRow, version, err := readRow(ctx, encodeObjectKey(bucket.ID, key))
+	objectRow, version, err := readRow(ctx, rowkey.EncodeObjectKey(bucket.ID, key))
 	if err != nil {
 		return nil, wrapUnavailable(err)
 	}
@@ -93,7 +94,7 @@ func (x *Index) readRowWithoutPoll(ctx context.Context, rowKey string) (row, row
 
 // readPrimaryRow fails unless the answer comes from the server that the last poll has verified.
 func (x *Index) readPrimaryRow(ctx context.Context, rowKey string) (row, rowVersion, error) {
-	polled, err := x.validateRows(ctx, getSingleKeyRange(rowKey))
+	polled, err := x.validateRows(ctx, rowkey.GetSingleKeyRange(rowKey))
 	if err != nil {
 		return row{}, rowVersion{}, err
 	}
@@ -149,8 +150,8 @@ func (x *Index) GetUpload(ctx context.Context, name model.UploadName) (*model.Up
 	if err != nil {
 		return nil, err
 	}
-	uploadKey := encodeUploadKey(bucket.ID, name.Key, name.UploadID)
-	for _, rowKey := range []string{uploadKey, getCompletionKey(uploadKey)} {
+	uploadKey := rowkey.EncodeUploadKey(bucket.ID, name.Key, name.UploadID)
+	for _, rowKey := range []string{uploadKey, rowkey.GetCompletionKey(uploadKey)} {
 		uploadRow, _, err := x.readPrimaryRow(ctx, rowKey)
 		if err != nil {
 			return nil, wrapUnavailable(err)
@@ -173,8 +174,8 @@ func (x *Index) ListParts(ctx context.Context, name model.UploadName, afterNumbe
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	limit = min(max(limit, 0), model.MaxPartNumber)
-	keys := getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID))
-	keys.start = encodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), model.MaxPartNumber)+1)
+	keys := rowkey.GetPrefixRange(rowkey.EncodePartPrefix(bucket.ID, name.UploadID))
+	keys.Start = rowkey.EncodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), model.MaxPartNumber)+1)
 	polled, err := x.validateRows(ctx, keys)
 	if err != nil {
 		return nil, false, err

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -94,7 +95,7 @@ func testLifecycle(t testing.TB, f *fixture) {
 	f.collectAllGarbage(4)
 	f.requireText("stories/short/a", "")
 
-	scannedRows, err := readRange(t.Context(), f.database, scanSummariesStatement, getPrefixRange(kindObject), 10)
+	scannedRows, err := readRange(t.Context(), f.database, scanSummariesStatement, rowkey.GetPrefixRange(rowkey.KindObject), 10)
 	requireSuccess(t, err)
 	f.putObject("stories/a", "replaced after the scan")
 	requireSuccess(t, f.expireObjects(t.Context(), getLaterCalendar(100), scannedRows))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -108,7 +109,7 @@ func (s *storage) migrateFromSchema1(ctx context.Context, q sqldb.Querier) error
 func copyFormerRows(ctx context.Context, q sqldb.Querier) error {
 	const statement = "SELECT row_key, summary, content FROM s3_former_rows WHERE row_key > ? ORDER BY row_key LIMIT ?"
 	for lastRowKey := "\x00"; ; {
-		limit, err := measurePage(ctx, q, "s3_former_rows", keyRange{lastRowKey + "\x00", allRows.end})
+		limit, err := measurePage(ctx, q, "s3_former_rows", rowkey.Range{Start: lastRowKey + "\x00", End: rowkey.AllRows.End})
 		if err != nil {
 			return err
 		}

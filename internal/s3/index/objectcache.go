@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 // cacheEntryOverheadBytes approximates the memory of a cached object beyond the size of its row.
@@ -38,7 +39,7 @@ type cachedObject struct {
 }
 
 func decodeObjectName(rowKey string) objectName {
-	return objectName{getBucketID(rowKey), rowKey[bucketPrefixBytes:]}
+	return objectName{rowkey.GetBucketID(rowKey), rowKey[rowkey.BucketPrefixBytes:]}
 }
 
 func newObjectCache(maxBytes int) *objectCache {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -111,7 +112,7 @@ func (x *Index) CheckHealth(ctx context.Context) error {
 
 // validateRows returns a poll whose configuration and version reflect, for the rows of keys, every write that
 // was acknowledged before the call.
-func (x *Index) validateRows(ctx context.Context, keys keyRange) (*validation, error) {
+func (x *Index) validateRows(ctx context.Context, keys rowkey.Range) (*validation, error) {
 	if err := x.CheckHealth(ctx); err != nil {
 		return nil, err
 	}
@@ -256,7 +257,7 @@ func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes
 		}
 	}
 	changesConfiguration := func(next outcome) bool {
-		return slices.ContainsFunc(next.InvalidatedKeys, configurationRows.containsKey)
+		return slices.ContainsFunc(next.InvalidatedKeys, rowkey.ConfigurationRows.Contains)
 	}
 	if isContinued && !slices.ContainsFunc(outcomes, changesConfiguration) {
 		return x.validation.Load().configuration, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
@@ -27,7 +28,7 @@ func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
 func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
 	cache := newObjectCache(3*cacheEntryOverheadBytes + 100)
 	for keyIndex := range 10 {
-		cache.addObject(row{Key: encodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
+		cache.addObject(row{Key: rowkey.EncodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
 		cache.getObject(objectName{1, "0"})
 	}
 	var cachedIndexes []int

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
@@ -58,7 +59,7 @@ func TestRestoreWithinTheServerIsDetected(t *testing.T) {
 	_, err = f.database.Execute(t.Context(), "TRUNCATE s3_head")
 	requireSuccess(t, err)
 	restoreTables(t, f.database, backup)
-	_, version, err := readVersionedRow(t.Context(), f.database, allRows.end, time.Minute)
+	_, version, err := readVersionedRow(t.Context(), f.database, rowkey.AllRows.End, time.Minute)
 	requireSuccess(t, err)
 	requireEqual(t, "isSameDatabase", before.getVersion().isSameDatabase(version), false)
 }

@@ -1,6 +1,9 @@
 package index
 
-import "github.com/coralreel/coralreel/internal/s3/index/model"
+import (
+	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
+)
 
 // readSet names the rows on which the evaluation of requests depends.
 type readSet struct {
@@ -15,14 +18,14 @@ type readSet struct {
 // its ID, which is never 0.
 func (s *readSet) addRequest(request model.Request, findBucketID func(name string) int64) {
 	addBucket := func(name string) int64 {
-		s.rowKeys = append(s.rowKeys, kindBucket+name)
+		s.rowKeys = append(s.rowKeys, rowkey.KindBucket+name)
 		return findBucketID(name)
 	}
 	for name := range request.Authorization.BucketIDs {
 		addBucket(name)
 	}
 	if id := request.Authorization.AccessKeyID; id != "" {
-		s.rowKeys = append(s.rowKeys, kindAccessKey+id)
+		s.rowKeys = append(s.rowKeys, rowkey.KindAccessKey+id)
 	}
 	switch {
 	case request.PutObject != nil:
@@ -30,7 +33,7 @@ func (s *readSet) addRequest(request model.Request, findBucketID func(name strin
 		if source := request.PutObject.Source; source != nil {
 			bucketID := addBucket(source.Bucket)
 			s.addObject(bucketID, source.Key)
-			s.sourceKeys = append(s.sourceKeys, encodeObjectKey(bucketID, source.Key))
+			s.sourceKeys = append(s.sourceKeys, rowkey.EncodeObjectKey(bucketID, source.Key))
 		}
 	case request.DeleteObjects != nil:
 		bucketID := addBucket(request.DeleteObjects.Bucket)
@@ -43,8 +46,8 @@ func (s *readSet) addRequest(request model.Request, findBucketID func(name strin
 		put := request.PutPart
 		if bucketID := addBucket(put.Bucket); bucketID != 0 {
 			s.rowKeys = append(s.rowKeys,
-				encodeUploadKey(bucketID, put.Key, put.UploadID),
-				encodePartKey(bucketID, put.UploadID, put.Part.Number))
+				rowkey.EncodeUploadKey(bucketID, put.Key, put.UploadID),
+				rowkey.EncodePartKey(bucketID, put.UploadID, put.Part.Number))
 		}
 	case request.CompleteUpload != nil:
 		name := request.CompleteUpload.UploadName
@@ -64,23 +67,23 @@ func (s *readSet) addRequest(request model.Request, findBucketID func(name strin
 	case request.DeleteBucket != nil:
 		addBucket(request.DeleteBucket.Name)
 	case request.CreateAccessKey != nil:
-		s.rowKeys = append(s.rowKeys, kindAccessKey+request.CreateAccessKey.AccessKey.ID)
+		s.rowKeys = append(s.rowKeys, rowkey.KindAccessKey+request.CreateAccessKey.AccessKey.ID)
 	case request.DeleteAccessKey != nil:
-		s.rowKeys = append(s.rowKeys, kindAccessKey+request.DeleteAccessKey.ID)
+		s.rowKeys = append(s.rowKeys, rowkey.KindAccessKey+request.DeleteAccessKey.ID)
 	}
 }
 
 func (s *readSet) addObject(bucketID int64, key string) {
 	if bucketID != 0 {
-		s.rowKeys = append(s.rowKeys, encodeObjectKey(bucketID, key))
+		s.rowKeys = append(s.rowKeys, rowkey.EncodeObjectKey(bucketID, key))
 	}
 }
 
 func (s *readSet) addUploadWithParts(bucketID int64, key, uploadID string) {
 	if bucketID != 0 {
-		uploadKey := encodeUploadKey(bucketID, key, uploadID)
-		s.rowKeys = append(s.rowKeys, uploadKey, getCompletionKey(uploadKey))
-		s.partPrefixes = append(s.partPrefixes, encodePartPrefix(bucketID, uploadID))
+		uploadKey := rowkey.EncodeUploadKey(bucketID, key, uploadID)
+		s.rowKeys = append(s.rowKeys, uploadKey, rowkey.GetCompletionKey(uploadKey))
+		s.partPrefixes = append(s.partPrefixes, rowkey.EncodePartPrefix(bucketID, uploadID))
 	}
 }
 

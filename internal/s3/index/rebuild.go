@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -220,7 +221,7 @@ func (p *rebuildPlan) registerJournal(ctx context.Context, q sqldb.Querier) erro
 
 // countMissingExtents fails at the first extent that the store lacks, unless the options allow it.
 func (p *rebuildPlan) countMissingExtents(ctx context.Context, q sqldb.Querier) (missingCount int, err error) {
-	err = scanRange(ctx, q, scanRowsStatement, allRows, func(rows []row) error {
+	err = scanRange(ctx, q, scanRowsStatement, rowkey.AllRows, func(rows []row) error {
 		for _, scannedRow := range rows {
 			extents, err := decodeExtents(scannedRow)
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -164,7 +165,7 @@ func testRowsDifferFromJournal(t testing.TB, f *fixture) {
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
 	for _, key := range []string{"b", "d"} { // One row is in a page, and the other in a segment.
-		lostRow := changeSet{Rows: []row{{Key: encodeObjectKey(bucket.ID, key)}}}
+		lostRow := changeSet{Rows: []row{{Key: rowkey.EncodeObjectKey(bucket.ID, key)}}}
 		requireSuccess(t, applyChanges(t.Context(), f.database, lostRow, map[string]row{}))
 		requireError(t, f.WriteCheckpoint(t.Context()), errDifferentRows)
 		requireEqual(t, "problemCount", len(f.runCheck(CheckOptions{ShouldDeleteOrphans: true}).Problems), 1)

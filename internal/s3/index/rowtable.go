@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -139,18 +140,18 @@ func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[s
 }
 
 // readRange returns the first limit rows of keys. statement is scanRowsStatement or scanSummariesStatement.
-func readRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int) ([]row, error) {
+func readRange(ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, limit int) ([]row, error) {
 	rows, _, err := readVersionedRange(ctx, q, statement, keys, limit)
 	return rows, err
 }
 
 // readVersionedRange also returns the state of the database that the rows reflect.
 func readVersionedRange(
-	ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int, furtherArguments ...any,
+	ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, limit int, furtherArguments ...any,
 ) (rows []row, version rowVersion, err error) {
 	hasHead := false
 	hasContent := statement == scanRowsStatement
-	arguments := append([]any{[]byte(keys.start), []byte(keys.end), limit}, furtherArguments...)
+	arguments := append([]any{[]byte(keys.Start), []byte(keys.End), limit}, furtherArguments...)
 	err = q.Query(ctx, statement, arguments, func(scan sqldb.ScanFunc) error {
 		hasHead = true
 		result, err := scanRowResult(scan, &version.serverID, &version.databaseID, &version.sequence)
@@ -162,11 +163,11 @@ func readVersionedRange(
 		switch {
 		case err != nil:
 			return err
-		case !scanned.isPresent() && result.predecessor != nil && string(predecessorKey) >= keys.start:
+		case !scanned.isPresent() && result.predecessor != nil && string(predecessorKey) >= keys.Start:
 			return newOrderError(string(predecessorKey))
-		case !scanned.isPresent() || scanned.Key >= keys.end:
+		case !scanned.isPresent() || scanned.Key >= keys.End:
 			return nil
-		case scanned.Key < keys.start || len(rows) > 0 && scanned.Key <= rows[len(rows)-1].Key:
+		case scanned.Key < keys.Start || len(rows) > 0 && scanned.Key <= rows[len(rows)-1].Key:
 			return newOrderError(scanned.Key)
 		}
 		rows = append(rows, scanned)
@@ -179,7 +180,7 @@ func readVersionedRange(
 }
 
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
-func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, visit func([]row) error) error {
+func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, visit func([]row) error) error {
 	for {
 		limit := scanPageRowCount
 		if statement == scanRowsStatement {
@@ -192,7 +193,7 @@ func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys keyR
 		if err != nil || len(rows) == 0 {
 			return err
 		}
-		keys.start = rows[len(rows)-1].Key + "\x00"
+		keys.Start = rows[len(rows)-1].Key + "\x00"
 		if err := visit(rows); err != nil || len(rows) < limit {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -58,13 +59,13 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 		}
 		return
 	}
-	rows, err := readRange(context.Background(), server, scanRowsStatement, getPrefixRange(kindObject), simulatedKeyCount)
+	rows, err := readRange(context.Background(), server, scanRowsStatement, rowkey.GetPrefixRange(rowkey.KindObject), simulatedKeyCount)
 	requireSuccess(s.t, err)
 	state := appliedState{current.Applied.BatchID, map[string]model.Object{}}
 	for _, objectRow := range rows {
 		object, err := decodeObject(objectRow)
 		requireSuccess(s.t, err)
-		state.objects[objectRow.Key[bucketPrefixBytes:]] = *object
+		state.objects[objectRow.Key[rowkey.BucketPrefixBytes:]] = *object
 	}
 	s.states[sequence] = state
 	s.lastSequence = sequence

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -86,10 +87,10 @@ func (b *batchTree) observeUpload(video []byte) {
 	parent := b.nodes[header.ParentID]
 	node := &batchNode{Header: header, parent: parent, objects: maps.Clone(parent.objects)}
 	for _, changedRow := range changes.Rows {
-		if getKind(changedRow.Key) != kindObject {
+		if rowkey.GetKind(changedRow.Key) != rowkey.KindObject {
 			continue
 		}
-		key := changedRow.Key[bucketPrefixBytes:]
+		key := changedRow.Key[rowkey.BucketPrefixBytes:]
 		delete(node.objects, key)
 		if changedRow.isPresent() {
 			object, err := decodeObject(changedRow)

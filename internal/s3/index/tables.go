@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -25,7 +26,7 @@ func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []submission
 		return snapshot{}, err
 	}
 	for rowKey, storedRow := range stored.rows {
-		if getKind(rowKey) == kindBucket && storedRow.isPresent() {
+		if rowkey.GetKind(rowKey) == rowkey.KindBucket && storedRow.isPresent() {
 			var bucket model.Bucket
 			if err := decodeValue(storedRow.Summary, &bucket); err != nil {
 				return snapshot{}, err
@@ -55,7 +56,7 @@ func readVerifiedObjectCount(ctx context.Context, q sqldb.Querier, bucketID int6
 	if err != nil || usage.ObjectCount >= scanPageRowCount {
 		return usage.ObjectCount, err
 	}
-	keys := getPrefixRange(encodeBucketPrefix(kindObject, bucketID))
+	keys := rowkey.GetPrefixRange(rowkey.EncodeBucketPrefix(rowkey.KindObject, bucketID))
 	rows, err := readRange(ctx, q, scanSummariesStatement, keys, int(max(usage.ObjectCount, 0))+1)
 	if err == nil && int64(len(rows)) != usage.ObjectCount {
 		err = fmt.Errorf("%w: a bucket's rows differ from its usage: bucketID=%d objectCount=%d",
@@ -85,7 +86,7 @@ func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []strin
 
 func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[string]row) error {
 	for _, prefix := range reads.partPrefixes {
-		parts, err := readRange(ctx, q, scanRowsStatement, getPrefixRange(prefix), model.MaxPartNumber)
+		parts, err := readRange(ctx, q, scanRowsStatement, rowkey.GetPrefixRange(prefix), model.MaxPartNumber)
 		if err != nil {
 			return err
 		}
