@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -26,7 +27,7 @@ type counterDeltas struct {
 }
 
 // computeCounterDeltas subtracts previousRows from changes, so it yields nothing for a repeated change.
-func computeCounterDeltas(changes changeSet, previousRows map[string]row) (counterDeltas, error) {
+func computeCounterDeltas(changes format.ChangeSet, previousRows map[string]format.Row) (counterDeltas, error) {
 	deltas := counterDeltas{referenceCounts: map[string]int64{}, usages: map[int64]Usage{}}
 	for _, changedRow := range changes.Rows {
 		if err := deltas.addRow(previousRows[changedRow.Key], -1); err != nil {
@@ -43,11 +44,11 @@ func computeCounterDeltas(changes changeSet, previousRows map[string]row) (count
 	return deltas, nil
 }
 
-func (d counterDeltas) addRow(countedRow row, sign int64) error {
-	if !countedRow.isPresent() || rowkey.GetKind(countedRow.Key) != rowkey.KindObject && rowkey.GetKind(countedRow.Key) != rowkey.KindPart {
+func (d counterDeltas) addRow(countedRow format.Row, sign int64) error {
+	if !countedRow.IsPresent() || rowkey.GetKind(countedRow.Key) != rowkey.KindObject && rowkey.GetKind(countedRow.Key) != rowkey.KindPart {
 		return nil
 	}
-	extents, err := decodeExtents(countedRow)
+	extents, err := format.DecodeExtents(countedRow)
 	if err != nil {
 		return err
 	}
@@ -67,36 +68,10 @@ func (d counterDeltas) addRow(countedRow row, sign int64) error {
 	return nil
 }
 
-// decodeExtents returns the extents of an object or a part, and nil for any other row.
-func decodeExtents(storedRow row) ([]model.Extent, error) {
-	switch {
-	case !storedRow.isPresent():
-		return nil, nil
-	case rowkey.GetKind(storedRow.Key) == rowkey.KindObject:
-		var content model.Content
-		err := decodeValue(storedRow.Content, &content)
-		return content.Extents, err
-	case rowkey.GetKind(storedRow.Key) == rowkey.KindPart:
-		var part model.Part
-		err := decodeValue(storedRow.Summary, &part)
-		return part.Extents, err
-	default:
-		return nil, nil
-	}
-}
-
-func (c changeSet) listRowKeys() []string {
-	rowKeys := make([]string, len(c.Rows))
-	for rowIndex, changedRow := range c.Rows {
-		rowKeys[rowIndex] = changedRow.Key
-	}
-	return rowKeys
-}
-
 // applyChanges writes changes to s3_rows, s3_videos and s3_usage. It reads the previous state of each
 // changed row, unless previousRows has it. If that is empty, it holds only about maxLoadedBytes of them at a time:
 // a rebuild merges many batches, and release 0.5.0 may have left a pending one of any size.
-func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
+func applyChanges(ctx context.Context, q sqldb.Querier, changes format.ChangeSet, previousRows map[string]format.Row) error {
 	if len(previousRows) > 0 {
 		return applyPart(ctx, q, changes, previousRows)
 	}
@@ -105,7 +80,7 @@ func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previ
 		return err
 	}
 	for _, part := range parts {
-		if err := applyPart(ctx, q, part, map[string]row{}); err != nil {
+		if err := applyPart(ctx, q, part, map[string]format.Row{}); err != nil {
 			return err
 		}
 	}
@@ -113,7 +88,7 @@ func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previ
 }
 
 // splitChanges ends each part with the row that takes the objects that it replaces above maxLoadedBytes.
-func splitChanges(ctx context.Context, q sqldb.Querier, changes changeSet) (parts []changeSet, err error) {
+func splitChanges(ctx context.Context, q sqldb.Querier, changes format.ChangeSet) (parts []format.ChangeSet, err error) {
 	rowKeys := make([]any, len(changes.Rows))
 	for rowIndex, changedRow := range changes.Rows {
 		rowKeys[rowIndex] = []byte(changedRow.Key)
@@ -126,7 +101,7 @@ func splitChanges(ctx context.Context, q sqldb.Querier, changes changeSet) (part
 	var sizeBytes int64
 	for rowIndex, changedRow := range changes.Rows {
 		if sizeBytes > maxLoadedBytes {
-			parts = append(parts, changeSet{Rows: changes.Rows[startIndex:rowIndex]})
+			parts = append(parts, format.ChangeSet{Rows: changes.Rows[startIndex:rowIndex]})
 			startIndex, sizeBytes = rowIndex, 0
 		}
 		sizeBytes += sizesByKey[changedRow.Key]
@@ -135,8 +110,8 @@ func splitChanges(ctx context.Context, q sqldb.Querier, changes changeSet) (part
 	return append(parts, changes), nil
 }
 
-func applyPart(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
-	if err := loadRows(ctx, q, changes.listRowKeys(), previousRows); err != nil {
+func applyPart(ctx context.Context, q sqldb.Querier, changes format.ChangeSet, previousRows map[string]format.Row) error {
+	if err := loadRows(ctx, q, changes.ListRowKeys(), previousRows); err != nil {
 		return err
 	}
 	deltas, err := computeCounterDeltas(changes, previousRows)
@@ -153,7 +128,7 @@ func applyCounterDeltas(ctx context.Context, q sqldb.Querier, deltas counterDelt
 	nowMillis := time.Now().UnixMilli()
 	var videoValues, usageValues []any
 	for _, videoID := range slices.Sorted(maps.Keys(deltas.referenceCounts)) {
-		delta := deltas.referenceCounts[videoID] * referenceCountUnit
+		delta := deltas.referenceCounts[videoID] * format.ReferenceCountUnit
 		videoValues = append(videoValues, encodeVideoID(videoID), delta, nowMillis)
 	}
 	const upsertVideos = `INSERT INTO s3_videos %s ON CONFLICT (video_id) DO UPDATE SET

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -21,8 +22,8 @@ const (
 // limitSubmissions returns the prefix of submissions whose stored rows reach maxLoadedBytes. If that ends within a
 // DeleteObjects, it removes the request's later keys, which submitDeletions then submits again.
 func limitSubmissions(
-	ctx context.Context, q sqldb.Querier, submissions []submission, findBucketID func(name string) int64,
-) ([]submission, error) {
+	ctx context.Context, q sqldb.Querier, submissions []format.Submission, findBucketID func(name string) int64,
+) ([]format.Submission, error) {
 	readSets := make([]readSet, len(submissions))
 	var objectKeys []any
 	uploadCount := 0

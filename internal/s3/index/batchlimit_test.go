@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -37,7 +38,7 @@ func testLargeDeletion(t testing.TB, f *fixture) {
 func (f *fixture) putLargeObjects() (keys []string, objectBytes int) {
 	object := model.Object{Summary: model.Summary{SizeBytes: model.MaxExtentCount}}
 	object.Extents = slices.Repeat(uploadObject(f.videos.Store, "a").Extents, model.MaxExtentCount)
-	objectBytes = len(encodeValue(&object.Content))
+	objectBytes = len(format.EncodeValue(&object.Content))
 	for keyIndex := range 10 {
 		keys = append(keys, strconv.Itoa(keyIndex))
 		f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: keys[keyIndex], Object: object}}, nil)
@@ -49,7 +50,7 @@ func testScanOfLargeObjects(t testing.TB, f *fixture) {
 	keys, objectBytes := f.putLargeObjects()
 	f.putObject("small", "text")
 	rowCount := 0
-	requireSuccess(t, scanRange(t.Context(), f.database, scanRowsStatement, rowkey.GetPrefixRange(rowkey.KindObject), func(rows []row) error {
+	requireSuccess(t, scanRange(t.Context(), f.database, scanRowsStatement, rowkey.GetPrefixRange(rowkey.KindObject), func(rows []format.Row) error {
 		rowCount += len(rows)
 		if (len(rows)-2)*objectBytes > maxLoadedBytes {
 			t.Errorf("a page has rowCount=%d with objectBytes=%d", len(rows), objectBytes)

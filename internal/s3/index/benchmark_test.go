@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -96,7 +97,7 @@ func (f *fixture) preloadNames(nameCount int) {
 	bucket, err := f.GetBucket(ctx, testBucket)
 	requireSuccess(f.t, err)
 	for nameIndex := 0; nameIndex < nameCount; {
-		var page changeSet
+		var page format.ChangeSet
 		for ; nameIndex < nameCount && len(page.Rows) < 20_000; nameIndex++ {
 			object := f.buildBenchmarkObject()
 			position := uint32(nameIndex << 32 / nameCount)
@@ -105,7 +106,7 @@ func (f *fixture) preloadNames(nameCount int) {
 			binary.BigEndian.PutUint32(id[videoKeyOffset:], position)
 			object.Extents[0].VideoID = id.String()
 			rowKey := rowkey.EncodeObjectKey(bucket.ID, fmt.Sprintf("users/%08x/videos/%09d/360p.mp4", position, nameIndex))
-			page.Rows = append(page.Rows, row{rowKey, encodeValue(&object.Summary), encodeValue(&object.Content)})
+			page.Rows = append(page.Rows, format.Row{Key: rowKey, Summary: format.EncodeValue(&object.Summary), Content: format.EncodeValue(&object.Content)})
 		}
 		requireSuccess(f.t, sqldb.RunLongTransaction(ctx, f.database, func(q sqldb.Querier) error {
 			return applyChanges(ctx, q, page, listAbsentRows(page))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -20,29 +21,29 @@ type branchEnds struct {
 	branches []journal.Branch
 	// undecidedBranches also has those that are covered only by an operator's decision. None has Lineage.Discarded.
 	undecidedBranches []journal.Branch
-	states            map[journal.BatchID]segmentState
+	states            map[journal.BatchID]format.SegmentState
 }
 
 // readBranchEnds downloads the last segment of each writer among videos. It disregards a segment that has been
 // deleted since the listing, and one that is unreadable and that options excludes.
 func (s *storage) readBranchEnds(ctx context.Context, videos []journal.Video, options RebuildOptions) (branchEnds, error) {
 	segments := journal.ListLastSegments(videos)
-	states := make([]segmentState, len(segments))
+	states := make([]format.SegmentState, len(segments))
 	errs := make([]error, len(segments))
 	var downloads errgroup.Group
 	downloads.SetLimit(storeConcurrency)
 	for segmentIndex, segment := range segments {
 		downloads.Go(func() error {
 			lineage := journal.BuildVersion2Lineage(segment.IndexID, segment.Epoch, segment.Sequence)
-			changes := changeSet{}
+			changes := format.ChangeSet{}
 			errs[segmentIndex] = s.downloadPayload(ctx, segment.ID, &changes)
-			states[segmentIndex] = *cmp.Or(changes.State, &segmentState{Lineage: lineage})
+			states[segmentIndex] = *cmp.Or(changes.State, &format.SegmentState{Lineage: lineage})
 			return nil
 		})
 	}
 	_ = downloads.Wait()
 
-	ends := branchEnds{states: map[journal.BatchID]segmentState{}}
+	ends := branchEnds{states: map[journal.BatchID]format.SegmentState{}}
 	skippedIDs := videoIDSet{}
 	for segmentIndex, segment := range segments {
 		switch err := errs[segmentIndex]; {

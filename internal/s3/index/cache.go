@@ -3,6 +3,7 @@ package index
 import (
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
@@ -21,7 +22,7 @@ const (
 // cached, so the creation of a key invalidates nothing.
 type rowCache struct {
 	databaseID int64
-	applied    position
+	applied    format.Position
 
 	objects *objectCache
 
@@ -44,7 +45,7 @@ func newRowCache(maxBytes int) *rowCache {
 }
 
 // isContinuedBy reports whether outcomes has exactly the batches from c.applied to the head.
-func (c *rowCache) isContinuedBy(current head, outcomes []outcome) bool {
+func (c *rowCache) isContinuedBy(current head, outcomes []format.Outcome) bool {
 	batchID := c.applied.BatchID
 	for _, next := range outcomes {
 		if next.Position.ParentID != batchID {
@@ -56,7 +57,7 @@ func (c *rowCache) isContinuedBy(current head, outcomes []outcome) bool {
 }
 
 // advanceToHead processes the result of a poll.
-func (c *rowCache) advanceToHead(current head, outcomes []outcome, now time.Time) {
+func (c *rowCache) advanceToHead(current head, outcomes []format.Outcome, now time.Time) {
 	if !c.isContinuedBy(current, outcomes) {
 		c.objects.removeAllObjects()
 		c.resetAt = now
@@ -92,7 +93,7 @@ func (c *rowCache) isUnchangedSince(rowKey string, version rowVersion) bool {
 }
 
 // addObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
-func (c *rowCache) addObject(objectRow row, object *model.Object, version rowVersion) {
+func (c *rowCache) addObject(objectRow format.Row, object *model.Object, version rowVersion) {
 	if c.isCurrent(version) {
 		c.objects.addObject(objectRow, object)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -86,7 +87,7 @@ func (x *Index) Check(ctx context.Context, options CheckOptions) (CheckReport, e
 		steps = append(slices.Insert(steps, 0, c.commitOrphanCutoff), c.deleteOrphans)
 	}
 	for _, runStep := range steps {
-		if err := runStep(ctx); errors.Is(err, ErrDamagedDatabase) {
+		if err := runStep(ctx); errors.Is(err, format.ErrDamagedDatabase) {
 			c.addProblem("%v", err)
 			break
 		} else if err != nil {
@@ -177,7 +178,7 @@ func (c *consistencyCheck) checkRows(ctx context.Context) (journalErr, err error
 	}
 	comparison, replay := c.startComparison(ctx, slices.Concat(c.inventory.videos, videos), start)
 	c.neededIDs = replay.CollectVideoIDs()
-	err = scanRange(ctx, c.database, scanRowsStatement, rowkey.AllRows, func(rows []row) error {
+	err = scanRange(ctx, c.database, scanRowsStatement, rowkey.AllRows, func(rows []format.Row) error {
 		comparison.addScannedRows(ctx, rows)
 		return c.checkExtents(ctx, rows)
 	})
@@ -194,10 +195,10 @@ func (c *consistencyCheck) checkRows(ctx context.Context) (journalErr, err error
 	return comparison.journalErr, nil
 }
 
-func (c *consistencyCheck) checkExtents(ctx context.Context, rows []row) error {
+func (c *consistencyCheck) checkExtents(ctx context.Context, rows []format.Row) error {
 	var videoIDs, rowKeys []string
 	for _, scannedRow := range rows {
-		extents, err := decodeExtents(scannedRow)
+		extents, err := format.DecodeExtents(scannedRow)
 		if err != nil {
 			return err
 		}
@@ -233,7 +234,7 @@ func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID stri
 	if err != nil {
 		return err
 	}
-	extents, err := decodeExtents(currentRow)
+	extents, err := format.DecodeExtents(currentRow)
 	if err != nil || !slices.Contains(listVideoIDs(extents), videoID) {
 		return err
 	}

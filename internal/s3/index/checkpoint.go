@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -66,7 +67,7 @@ func (x *Index) writeCheckpointIfDue(ctx context.Context) error {
 		return last.err
 	}
 	err = x.runLongTask(ctx, x.WriteCheckpoint)
-	if errors.Is(err, errDifferentRows) || errors.Is(err, ErrDamagedDatabase) {
+	if errors.Is(err, errDifferentRows) || errors.Is(err, format.ErrDamagedDatabase) {
 		x.refusedCheckpoint = checkpointRefusal{current.databaseID, time.Now(), err}
 	}
 	return err
@@ -113,7 +114,7 @@ func (x *Index) writeCheckpoint(ctx context.Context, trustsDatabase bool) error 
 	if err != nil {
 		return errors.Join(err, releasePages(ctx, database, pageIDs))
 	}
-	record, err := x.uploadRecord(ctx, checkpointRecord{start.Applied.Sequence, pageIDs}, videos, end)
+	record, err := x.uploadRecord(ctx, format.CheckpointRecord{StartSequence: start.Applied.Sequence, PageIDs: pageIDs}, videos, end)
 	if err != nil {
 		return err
 	}
@@ -143,20 +144,20 @@ func releasePages(ctx context.Context, database verifiedDatabase, pageIDs []stri
 		if _, err := queryVideoIDs(ctx, q, "DELETE FROM s3_journal WHERE video_id %s", pageIDs); err != nil {
 			return err
 		}
-		return applyChanges(ctx, q, changeSet{UnusedVideoIDs: pageIDs}, map[string]row{})
+		return applyChanges(ctx, q, format.ChangeSet{UnusedVideoIDs: pageIDs}, map[string]format.Row{})
 	})
 }
 
 // uploadRecord completes a checkpoint, once it has read the segments that its replay needs. videos has them.
-func (x *Index) uploadRecord(ctx context.Context, record checkpointRecord, videos []journal.Video, end head) (journal.Video, error) {
+func (x *Index) uploadRecord(ctx context.Context, record format.CheckpointRecord, videos []journal.Video, end head) (journal.Video, error) {
 	segmentIDs, err := listSegmentIDsAfter(videos, record.StartSequence-1, end)
 	if err == nil {
-		err = x.downloadChanges(ctx, segmentIDs, func([]changeSet) error { return nil })
+		err = x.downloadChanges(ctx, segmentIDs, func([]format.ChangeSet) error { return nil })
 	}
 	if err != nil {
 		return journal.Video{}, fmt.Errorf("verify the segments of the checkpoint: %w", err)
 	}
-	video, err := x.uploadVerifiedVideo(ctx, buildCheckpointHeader(journal.KindCheckpoint, end), encodeValue(&record))
+	video, err := x.uploadVerifiedVideo(ctx, buildCheckpointHeader(journal.KindCheckpoint, end), format.EncodeValue(&record))
 	video.StartSequence = record.StartSequence
 	return video, err
 }
@@ -187,16 +188,16 @@ func (x *Index) uploadPages(
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(pageUploadConcurrency)
 	var videos []*journal.Video
-	var page changeSet
+	var page format.ChangeSet
 	pageBytes := 0
 	startUpload := func() {
 		fullPage := page
 		video := &journal.Video{}
 		videos = append(videos, video)
-		page = changeSet{}
+		page = format.ChangeSet{}
 		pageBytes = 0
 		uploads.Go(func() (err error) {
-			*video, err = x.uploadVerifiedVideo(ctx, buildCheckpointHeader(journal.KindPage, start), encodeValue(&fullPage))
+			*video, err = x.uploadVerifiedVideo(ctx, buildCheckpointHeader(journal.KindPage, start), format.EncodeValue(&fullPage))
 			if err != nil {
 				return err
 			}
@@ -209,10 +210,10 @@ func (x *Index) uploadPages(
 		}
 		pageBytes += sizeBytes
 	}
-	scanErr := scanRange(ctx, database, scanRowsStatement, rowkey.AllRows, func(scannedRows []row) error {
+	scanErr := scanRange(ctx, database, scanRowsStatement, rowkey.AllRows, func(scannedRows []format.Row) error {
 		comparison.addScannedRows(ctx, scannedRows)
 		for _, scannedRow := range scannedRows {
-			reserveBytes(scannedRow.getSizeBytes())
+			reserveBytes(scannedRow.GetSizeBytes())
 			page.Rows = append(page.Rows, scannedRow)
 		}
 		return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -51,8 +52,8 @@ func (f *fixture) flipLastBit(table, column, condition string) {
 
 func (f *fixture) requireDamagedSnapshot(request model.Request) {
 	f.t.Helper()
-	_, err := loadSnapshot(f.t.Context(), f.database, []submission{{Request: request}})
-	requireError(f.t, err, ErrDamagedDatabase)
+	_, err := loadSnapshot(f.t.Context(), f.database, []format.Submission{{Request: request}})
+	requireError(f.t, err, format.ErrDamagedDatabase)
 }
 
 func testDamagedContent(t testing.TB, f *fixture) {
@@ -60,11 +61,11 @@ func testDamagedContent(t testing.TB, f *fixture) {
 	f.submitRequest(model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: "key", Object: object}}, nil)
 	f.flipLastBit("s3_rows", "content", "content IS NOT NULL")
 	_, err := f.Lookup(t.Context(), testBucket, "key")
-	requireError(t, err, ErrDamagedDatabase)
+	requireError(t, err, format.ErrDamagedDatabase)
 	f.requireDamagedSnapshot(buildDelete("key"))
-	requireError(t, f.WriteCheckpoint(t.Context()), ErrDamagedDatabase)
+	requireError(t, f.WriteCheckpoint(t.Context()), format.ErrDamagedDatabase)
 	report := f.runCheck(CheckOptions{ShouldDeleteOrphans: true})
-	requireEqual(t, "reportsDamage", strings.Contains(fmt.Sprint(report.Problems), ErrDamagedDatabase.Error()), true)
+	requireEqual(t, "reportsDamage", strings.Contains(fmt.Sprint(report.Problems), format.ErrDamagedDatabase.Error()), true)
 
 	requireSuccess(t, f.Close())
 	_, err = Rebuild(t.Context(), f.options, RebuildOptions{ShouldReplace: true})
@@ -76,10 +77,10 @@ func testDamagedSummary(t testing.TB, f *fixture) {
 	f.putObject("key", "text")
 	f.flipLastBit("s3_rows", "summary", "content IS NOT NULL")
 	_, err := f.List(t.Context(), testBucket, ListQuery{Limit: 1})
-	requireError(t, err, ErrDamagedDatabase)
+	requireError(t, err, format.ErrDamagedDatabase)
 	keys := rowkey.GetPrefixRange(rowkey.KindObject)
 	_, _, err = readVersionedRange(t.Context(), f.database, skipScanStatements[f.database.GetEngine()], keys, 9, 1, []byte("/"))
-	requireError(t, err, ErrDamagedDatabase)
+	requireError(t, err, format.ErrDamagedDatabase)
 }
 
 func testDamagedHead(t testing.TB, f *fixture) {
@@ -88,7 +89,7 @@ func testDamagedHead(t testing.TB, f *fixture) {
 	stopped := f.openReader(f.openDatabase())
 	stopped.flipLastBit("s3_head", "state", "TRUE")
 	_, err := Open(t.Context(), f.options)
-	requireError(t, err, ErrDamagedDatabase)
+	requireError(t, err, format.ErrDamagedDatabase)
 	_, err = Rebuild(t.Context(), f.options, RebuildOptions{ShouldReplace: true})
 	requireSuccess(t, err)
 	f.openProcess(f.options).requireText("key", "text")
@@ -97,10 +98,10 @@ func testDamagedHead(t testing.TB, f *fixture) {
 func testDamagedPendingBatch(t testing.TB, f *fixture) {
 	requireSuccess(t, f.Close())
 	stopped := f.openReader(f.openDatabase())
-	requireSuccess(t, insertPendingBatch(t.Context(), stopped.database, batch{RetiredMarkerIDs: []string{"marker"}}))
+	requireSuccess(t, insertPendingBatch(t.Context(), stopped.database, format.Batch{RetiredMarkerIDs: []string{"marker"}}))
 	stopped.flipLastBit("s3_pending", "batch", "TRUE")
-	_, err := readPendingBatch(t.Context(), stopped.database, position{})
-	requireError(t, err, ErrDamagedDatabase)
+	_, err := readPendingBatch(t.Context(), stopped.database, format.Position{})
+	requireError(t, err, format.ErrDamagedDatabase)
 }
 
 func testDamagedReferenceCount(t testing.TB, f *fixture) {
@@ -136,7 +137,7 @@ func listRowReads(t *testing.T, rowKeys []string) (reads []rowRead) {
 			storedRow, _, err := readVersionedRow(t.Context(), q, rowKey, time.Minute)
 			return storedRow, err
 		}, func(q sqldb.Querier) (any, error) {
-			rows := map[string]row{}
+			rows := map[string]format.Row{}
 			return rows, loadRows(t.Context(), q, []string{rowKey}, rows)
 		}, func(q sqldb.Querier) (any, error) {
 			return readRange(t.Context(), q, scanSummariesStatement, keys, len(rowKeys))
@@ -158,7 +159,7 @@ func TestFlippedKeyGivesNoWrongResult(t *testing.T) {
 	requireSuccess(t, replaceSchema(t.Context(), opened.database, opened.key))
 	requireSuccess(t, insertHead(t.Context(), opened.database, headState{}))
 	for _, rowKey := range rowKeys {
-		requireSuccess(t, writeRows(t.Context(), opened.database, []row{{rowKey, []byte("summary"), []byte("content")}}))
+		requireSuccess(t, writeRows(t.Context(), opened.database, []format.Row{{Key: rowKey, Summary: []byte("summary"), Content: []byte("content")}}))
 	}
 	reads := listRowReads(t, rowKeys)
 	expectedResults := make([]any, len(reads))
@@ -179,7 +180,7 @@ func TestFlippedKeyGivesNoWrongResult(t *testing.T) {
 		requireSuccess(t, err)
 		defer database.Close()
 		for readIndex, read := range reads {
-			if result, err := read(database); errors.Is(err, ErrDamagedDatabase) {
+			if result, err := read(database); errors.Is(err, format.ErrDamagedDatabase) {
 				errorCount++
 			} else if err != nil || !reflect.DeepEqual(result, expectedResults[readIndex]) {
 				t.Fatalf("offset=%d mask=%#x readIndex=%d error=%v result=%q, expected %q",

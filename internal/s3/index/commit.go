@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -67,7 +68,7 @@ func (w *writer) recoverPendingBatch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := w.completeBatch(ctx, pending, map[string]row{}); err != nil {
+		if err := w.completeBatch(ctx, pending, map[string]format.Row{}); err != nil {
 			return err
 		}
 	}
@@ -83,14 +84,14 @@ func (w *writer) recoverPendingBatch(ctx context.Context) error {
 	return w.completeBatch(ctx, pending, previousRows)
 }
 
-func readPendingBatch(ctx context.Context, q sqldb.Querier, expected position) (pending batch, err error) {
+func readPendingBatch(ctx context.Context, q sqldb.Querier, expected format.Position) (pending format.Batch, err error) {
 	var encoded []byte
 	isFound, err := sqldb.QueryRow(ctx, q, "SELECT batch FROM s3_pending", nil, &encoded)
 	if isFound && err == nil {
-		err = decodeStoredValue("s3_pending", encoded, &pending)
+		err = format.DecodeStoredValue("s3_pending", encoded, &pending)
 	}
 	if err == nil && pending.Outcome.Position != expected {
-		return batch{}, fmt.Errorf("%w: sequence=%d", errNoLongerPending, expected.Sequence)
+		return format.Batch{}, fmt.Errorf("%w: sequence=%d", errNoLongerPending, expected.Sequence)
 	}
 	return pending, err
 }
@@ -120,13 +121,13 @@ func (w *writer) changeState(ctx context.Context, body func(sqldb.Querier) (head
 }
 
 // prepareBatch is step 1. It also returns the rows that it read.
-func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending batch, previousRows map[string]row, err error) {
+func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending format.Batch, previousRows map[string]format.Row, err error) {
 	var encodedSubmissions [][]byte
 	err = w.changeState(ctx, func(q sqldb.Querier) (headState, error) {
 		encodedSubmissions = queue.popBatch()
-		submissions := make([]submission, len(encodedSubmissions))
+		submissions := make([]format.Submission, len(encodedSubmissions))
 		for submissionIndex, encoded := range encodedSubmissions {
-			if err := decodeValue(encoded, &submissions[submissionIndex]); err != nil {
+			if err := format.DecodeValue(encoded, &submissions[submissionIndex]); err != nil {
 				return headState{}, err
 			}
 		}
@@ -161,13 +162,13 @@ func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending
 	return pending, previousRows, err
 }
 
-func insertPendingBatch(ctx context.Context, q sqldb.Querier, pending batch) error {
-	_, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (1, ?)", encodeStoredValue(&pending))
+func insertPendingBatch(ctx context.Context, q sqldb.Querier, pending format.Batch) error {
+	_, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (1, ?)", format.EncodeStoredValue(&pending))
 	return err
 }
 
 // completeBatch performs steps 2 and 3.
-func (w *writer) completeBatch(ctx context.Context, pending batch, previousRows map[string]row) error {
+func (w *writer) completeBatch(ctx context.Context, pending format.Batch, previousRows map[string]format.Row) error {
 	if err := w.storeBatch(ctx, pending); err != nil {
 		return err
 	}
@@ -187,12 +188,12 @@ func (w *writer) completeBatch(ctx context.Context, pending batch, previousRows 
 // otherwise upload more copies of them.
 type batchUploads struct {
 	term            int64
-	position        position
+	position        format.Position
 	segment, marker journal.Video
 }
 
 // storeBatch is step 2. It sets w.uploads.
-func (w *writer) storeBatch(ctx context.Context, pending batch) error {
+func (w *writer) storeBatch(ctx context.Context, pending format.Batch) error {
 	if w.uploads.term != w.state.Lineage.Term || w.uploads.position != w.state.Pending {
 		w.uploads = batchUploads{term: w.state.Lineage.Term, position: w.state.Pending}
 	}
@@ -205,7 +206,7 @@ func (w *writer) storeBatch(ctx context.Context, pending batch) error {
 			return err
 		})
 	}
-	startUpload(&w.uploads.segment, journal.KindSegment, encodeValue(&pending.Changes))
+	startUpload(&w.uploads.segment, journal.KindSegment, format.EncodeValue(&pending.Changes))
 	startUpload(&w.uploads.marker, journal.KindMarker, nil)
 	if err := uploads.Wait(); err != nil {
 		return err
@@ -217,9 +218,9 @@ func (w *writer) storeBatch(ctx context.Context, pending batch) error {
 	return w.confirmMarkers(ctx)
 }
 
-func publishOutcome(ctx context.Context, q sqldb.Querier, published outcome) error {
+func publishOutcome(ctx context.Context, q sqldb.Querier, published format.Outcome) error {
 	sequence := published.Position.Sequence
-	if _, err := q.Execute(ctx, "INSERT INTO s3_outcomes VALUES (?, ?)", sequence, encodeStoredValue(&published)); err != nil {
+	if _, err := q.Execute(ctx, "INSERT INTO s3_outcomes VALUES (?, ?)", sequence, format.EncodeStoredValue(&published)); err != nil {
 		return err
 	}
 	if _, err := q.Execute(ctx, "DELETE FROM s3_outcomes WHERE sequence = ?", sequence-retainedOutcomeCount); err != nil {

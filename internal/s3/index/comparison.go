@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
@@ -43,23 +44,23 @@ func (s *storage) startComparison(ctx context.Context, videos []journal.Video, s
 		differingKeys:    map[string]bool{},
 		journalErr:       err,
 	}
-	c.visitRows(ctx, replay.ListSegmentIDs(), func(changedRow row) { c.expectedHashes[changedRow.Key] = c.hashRow(changedRow) })
+	c.visitRows(ctx, replay.ListSegmentIDs(), func(changedRow format.Row) { c.expectedHashes[changedRow.Key] = c.hashRow(changedRow) })
 	return c, replay
 }
 
-func (c *rowComparison) hashRow(hashedRow row) uint64 {
-	if !hashedRow.isPresent() {
+func (c *rowComparison) hashRow(hashedRow format.Row) uint64 {
+	if !hashedRow.IsPresent() {
 		return 0
 	}
 	hashes := [2]uint64{maphash.Bytes(c.seed, hashedRow.Summary), maphash.Bytes(c.seed, hashedRow.Content)}
 	return maphash.Comparable(c.seed, hashes) | 1
 }
 
-func (c *rowComparison) visitRows(ctx context.Context, videoIDs []string, visit func(row)) {
+func (c *rowComparison) visitRows(ctx context.Context, videoIDs []string, visit func(format.Row)) {
 	if c.journalErr != nil {
 		return
 	}
-	c.journalErr = c.downloadChanges(ctx, videoIDs, func(group []changeSet) error {
+	c.journalErr = c.downloadChanges(ctx, videoIDs, func(group []format.ChangeSet) error {
 		for _, changes := range group {
 			for _, changedRow := range changes.Rows {
 				visit(changedRow)
@@ -71,7 +72,7 @@ func (c *rowComparison) visitRows(ctx context.Context, videoIDs []string, visit 
 
 func (c *rowComparison) loadPagesThrough(ctx context.Context, rowKey string) {
 	for ; len(c.remainingPageIDs) > 0 && c.loadedKey < rowKey; c.remainingPageIDs = c.remainingPageIDs[1:] {
-		c.visitRows(ctx, c.remainingPageIDs[:1], func(pageRow row) {
+		c.visitRows(ctx, c.remainingPageIDs[:1], func(pageRow format.Row) {
 			if _, isInSegment := c.expectedHashes[pageRow.Key]; !isInSegment {
 				c.expectedHashes[pageRow.Key] = c.hashRow(pageRow)
 			}
@@ -81,7 +82,7 @@ func (c *rowComparison) loadPagesThrough(ctx context.Context, rowKey string) {
 }
 
 // addScannedRows takes the next rows of the scan.
-func (c *rowComparison) addScannedRows(ctx context.Context, rows []row) {
+func (c *rowComparison) addScannedRows(ctx context.Context, rows []format.Row) {
 	for _, scannedRow := range rows {
 		c.loadPagesThrough(ctx, scannedRow.Key)
 		if c.journalErr == nil && c.expectedHashes[scannedRow.Key] != c.hashRow(scannedRow) {
@@ -102,7 +103,7 @@ func (c *rowComparison) finishComparison(ctx context.Context, videos []journal.V
 	}
 	laterIDs, err := listSegmentIDsAfter(videos, c.lastSequence, end)
 	c.journalErr = errors.Join(c.journalErr, err)
-	c.visitRows(ctx, laterIDs, func(changedRow row) { delete(c.differingKeys, changedRow.Key) })
+	c.visitRows(ctx, laterIDs, func(changedRow format.Row) { delete(c.differingKeys, changedRow.Key) })
 	if c.journalErr != nil || len(c.differingKeys) == 0 {
 		return nil
 	}

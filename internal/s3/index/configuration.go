@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -45,7 +46,7 @@ func (s *storage) loadConfiguration(ctx context.Context, minVersion rowVersion) 
 
 func (c *configuration) addBucket(encoded []byte, key *journal.Key) error {
 	bucket := &model.Bucket{}
-	if err := decodeValue(encoded, bucket); err != nil {
+	if err := format.DecodeValue(encoded, bucket); err != nil {
 		return err
 	}
 	for keyIndex, ciphertext := range bucket.ReadKeys {
@@ -62,7 +63,7 @@ func (c *configuration) addBucket(encoded []byte, key *journal.Key) error {
 
 func (c *configuration) addAccessKey(encoded []byte, key *journal.Key) error {
 	accessKey := &model.AccessKey{}
-	if err := decodeValue(encoded, accessKey); err != nil {
+	if err := format.DecodeValue(encoded, accessKey); err != nil {
 		return err
 	}
 	secret, err := key.DecryptSecret([]byte(accessKey.Secret))

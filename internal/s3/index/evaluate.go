@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -21,7 +22,7 @@ const (
 
 // snapshot has the stored rows of a readSet, and the object counts of its buckets.
 type snapshot struct {
-	rows         map[string]row
+	rows         map[string]format.Row
 	objectCounts map[int64]int64
 	// usedOrphanIDs are the OrphanIDs of the requests that the database needs.
 	usedOrphanIDs videoIDSet
@@ -31,13 +32,13 @@ type snapshot struct {
 // Refusal before it writes any row.
 type evaluation struct {
 	snapshot           snapshot
-	position           position
+	position           format.Position
 	time               time.Time
 	orphanCutoffMillis int64
 	serverID           int64
 
-	responses    []response
-	writtenRows  map[string]row
+	responses    []format.Response
+	writtenRows  map[string]format.Row
 	writtenBytes int
 	// objectCounts includes the effect of writtenRows.
 	objectCounts map[int64]int64
@@ -47,14 +48,14 @@ type evaluation struct {
 }
 
 // evaluateBatch evaluates a prefix of submissions as the batch state.Pending. It has one response for each.
-func evaluateBatch(stored snapshot, submissions []submission, state headState) (batch, error) {
+func evaluateBatch(stored snapshot, submissions []format.Submission, state headState) (format.Batch, error) {
 	e := &evaluation{
 		snapshot:           stored,
 		position:           state.Pending,
 		time:               time.UnixMilli(state.Pending.UnixMillis),
 		orphanCutoffMillis: state.OrphanCutoffMillis,
 		serverID:           state.OwnerID,
-		writtenRows:        map[string]row{},
+		writtenRows:        map[string]format.Row{},
 		objectCounts:       map[int64]int64{},
 		partKeys:           map[string][]string{},
 	}
@@ -66,17 +67,17 @@ func evaluateBatch(stored snapshot, submissions []submission, state headState) (
 		if e.writtenBytes > maxBatchBytes || len(e.responses) == maxBatchRequestCount {
 			break
 		}
-		answer := response{SubmissionID: submitted.ID, Result: model.Result{Version: e.position.Sequence, ModifiedAt: e.time}}
+		answer := format.Response{SubmissionID: submitted.ID, Result: model.Result{Version: e.position.Sequence, ModifiedAt: e.time}}
 		err := e.evaluateSubmission(submitted, &answer.Result)
 		if err != nil && !errors.As(err, &answer.Refusal) {
-			return batch{}, err
+			return format.Batch{}, err
 		}
 		e.responses = append(e.responses, answer)
 	}
 	return e.buildBatch()
 }
 
-func (e *evaluation) evaluateSubmission(submitted submission, result *model.Result) error {
+func (e *evaluation) evaluateSubmission(submitted format.Submission, result *model.Result) error {
 	request := submitted.Request
 	newVideoIDs := listNewVideoIDs(request)
 	e.newVideoIDs = append(e.newVideoIDs, newVideoIDs...)
@@ -134,7 +135,7 @@ func (e *evaluation) getSerialNumber() int64 {
 	return e.position.Sequence<<responseIndexBits | int64(len(e.responses))
 }
 
-func (e *evaluation) readRow(rowKey string) row {
+func (e *evaluation) readRow(rowKey string) format.Row {
 	if writtenRow, isWritten := e.writtenRows[rowKey]; isWritten {
 		return writtenRow
 	}
@@ -144,21 +145,21 @@ func (e *evaluation) readRow(rowKey string) row {
 // readSummary decodes the Summary of a row into value, or returns absence.
 func (e *evaluation) readSummary(rowKey string, value msgp.Unmarshaler, absence model.Refusal) error {
 	currentRow := e.readRow(rowKey)
-	if !currentRow.isPresent() {
+	if !currentRow.IsPresent() {
 		return absence
 	}
-	return decodeValue(currentRow.Summary, value)
+	return format.DecodeValue(currentRow.Summary, value)
 }
 
-func (e *evaluation) writeRow(newRow row) {
+func (e *evaluation) writeRow(newRow format.Row) {
 	e.registerPartKey(newRow.Key)
 	e.writtenRows[newRow.Key] = newRow
-	e.writtenBytes += newRow.getSizeBytes()
+	e.writtenBytes += newRow.GetSizeBytes()
 }
 
 func (e *evaluation) deleteRow(rowKey string) {
-	if e.readRow(rowKey).isPresent() {
-		e.writeRow(row{Key: rowKey})
+	if e.readRow(rowKey).IsPresent() {
+		e.writeRow(format.Row{Key: rowKey})
 	}
 }
 
@@ -169,19 +170,19 @@ func (e *evaluation) registerPartKey(rowKey string) {
 	}
 }
 
-func (e *evaluation) buildBatch() (batch, error) {
-	built := batch{Outcome: outcome{Position: e.position, Responses: e.responses}}
+func (e *evaluation) buildBatch() (format.Batch, error) {
+	built := format.Batch{Outcome: format.Outcome{Position: e.position, Responses: e.responses}}
 	usedVideoIDs := map[string]bool{}
 	for _, rowKey := range slices.Sorted(maps.Keys(e.writtenRows)) {
 		writtenRow := e.writtenRows[rowKey]
 		built.Changes.Rows = append(built.Changes.Rows, writtenRow)
 		// Gateways hold every configuration row, so they also know which ones are absent.
-		if rowkey.ConfigurationRows.Contains(rowKey) || rowkey.GetKind(rowKey) == rowkey.KindObject && e.snapshot.rows[rowKey].isPresent() {
+		if rowkey.ConfigurationRows.Contains(rowKey) || rowkey.GetKind(rowKey) == rowkey.KindObject && e.snapshot.rows[rowKey].IsPresent() {
 			built.Outcome.InvalidatedKeys = append(built.Outcome.InvalidatedKeys, rowKey)
 		}
-		extents, err := decodeExtents(writtenRow)
+		extents, err := format.DecodeExtents(writtenRow)
 		if err != nil {
-			return batch{}, err
+			return format.Batch{}, err
 		}
 		for _, extent := range extents {
 			usedVideoIDs[extent.VideoID] = true

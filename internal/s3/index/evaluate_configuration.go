@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -13,7 +14,7 @@ func (e *evaluation) readBucket(name string) (bucket model.Bucket, err error) {
 }
 
 func (e *evaluation) checkAuthorization(authorization model.Authorization) error {
-	if id := authorization.AccessKeyID; id != "" && !e.readRow(rowkey.KindAccessKey+id).isPresent() {
+	if id := authorization.AccessKeyID; id != "" && !e.readRow(rowkey.KindAccessKey+id).IsPresent() {
 		return model.ErrNoSuchAccessKey
 	}
 	for name, expectedID := range authorization.BucketIDs {
@@ -29,11 +30,11 @@ func (e *evaluation) checkAuthorization(authorization model.Authorization) error
 }
 
 func (e *evaluation) writeBucket(bucket *model.Bucket) {
-	e.writeRow(row{Key: rowkey.KindBucket + bucket.Name, Summary: encodeValue(bucket)})
+	e.writeRow(format.Row{Key: rowkey.KindBucket + bucket.Name, Summary: format.EncodeValue(bucket)})
 }
 
 func (e *evaluation) createBucket(request *model.CreateBucket) error {
-	if e.readRow(rowkey.KindBucket + request.Name).isPresent() {
+	if e.readRow(rowkey.KindBucket + request.Name).IsPresent() {
 		return model.ErrBucketExists
 	}
 	e.writeBucket(&model.Bucket{Name: request.Name, ID: e.getSerialNumber(), CreatedAt: e.time, BucketSettings: request.Settings})
@@ -85,16 +86,16 @@ func (e *evaluation) deleteBucket(request *model.DeleteBucket) error {
 
 func (e *evaluation) createAccessKey(request *model.CreateAccessKey) error {
 	accessKey := request.AccessKey
-	if e.readRow(rowkey.KindAccessKey + accessKey.ID).isPresent() {
+	if e.readRow(rowkey.KindAccessKey + accessKey.ID).IsPresent() {
 		return model.ErrAccessKeyExists
 	}
 	accessKey.CreatedAt = e.time
-	e.writeRow(row{Key: rowkey.KindAccessKey + accessKey.ID, Summary: encodeValue(&accessKey)})
+	e.writeRow(format.Row{Key: rowkey.KindAccessKey + accessKey.ID, Summary: format.EncodeValue(&accessKey)})
 	return nil
 }
 
 func (e *evaluation) deleteAccessKey(request *model.DeleteAccessKey) error {
-	if !e.readRow(rowkey.KindAccessKey + request.ID).isPresent() {
+	if !e.readRow(rowkey.KindAccessKey + request.ID).IsPresent() {
 		return model.ErrNoSuchAccessKey
 	}
 	e.deleteRow(rowkey.KindAccessKey + request.ID)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -38,9 +39,9 @@ func TestExpirySparesRowsWhoseRuleWasRemoved(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("key", "text")
 		name := f.createUpload("key")
-		for kind, expirePage := range map[string]func([]row) error{
-			rowkey.KindObject: func(rows []row) error { return f.expireObjects(t.Context(), getLaterCalendar(2), rows) },
-			rowkey.KindUpload: func(rows []row) error { return f.expireUploads(t.Context(), getLaterCalendar(2), rows) },
+		for kind, expirePage := range map[string]func([]format.Row) error{
+			rowkey.KindObject: func(rows []format.Row) error { return f.expireObjects(t.Context(), getLaterCalendar(2), rows) },
+			rowkey.KindUpload: func(rows []format.Row) error { return f.expireUploads(t.Context(), getLaterCalendar(2), rows) },
 		} {
 			f.setLifecycle(model.LifecycleRule{ExpirationDays: 1, AbortUploadDays: 1})
 			rows, err := readRange(t.Context(), f.database, scanSummariesStatement, rowkey.GetPrefixRange(kind), 10)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -47,10 +48,10 @@ func (e *evaluation) readCopySource(source *model.CopySource) (*model.Object, er
 		return nil, err
 	}
 	sourceRow := e.readRow(rowkey.EncodeObjectKey(bucket.ID, source.Key))
-	if !sourceRow.isPresent() && source.Version == 0 {
+	if !sourceRow.IsPresent() && source.Version == 0 {
 		return nil, model.ErrNoSuchKey
 	}
-	if !sourceRow.isPresent() {
+	if !sourceRow.IsPresent() {
 		return nil, model.ErrSourceChanged
 	}
 	object, err := decodeObject(sourceRow)
@@ -66,12 +67,12 @@ func (e *evaluation) writeObject(bucketID int64, key string, object *model.Objec
 	if err := e.checkCondition(rowKey, condition); err != nil {
 		return err
 	}
-	if !e.readRow(rowKey).isPresent() {
+	if !e.readRow(rowKey).IsPresent() {
 		e.objectCounts[bucketID]++
 	}
 	object.Version = e.position.Sequence
 	object.ModifiedAt = e.time
-	e.writeRow(row{Key: rowKey, Summary: encodeValue(&object.Summary), Content: encodeValue(&object.Content)})
+	e.writeRow(format.Row{Key: rowKey, Summary: format.EncodeValue(&object.Summary), Content: format.EncodeValue(&object.Content)})
 	return nil
 }
 
@@ -90,7 +91,7 @@ func (e *evaluation) deleteObjects(request *model.DeleteObjects, result *model.R
 		if err != nil && !errors.As(err, &result.KeyRefusals[keyIndex]) {
 			return err
 		}
-		if err == nil && e.readRow(rowKey).isPresent() {
+		if err == nil && e.readRow(rowKey).IsPresent() {
 			e.objectCounts[bucket.ID]--
 			e.deleteRow(rowKey)
 		}
@@ -99,7 +100,7 @@ func (e *evaluation) deleteObjects(request *model.DeleteObjects, result *model.R
 }
 
 func (e *evaluation) checkCondition(rowKey string, condition model.Condition) error {
-	if condition.IfAbsent && e.readRow(rowKey).isPresent() {
+	if condition.IfAbsent && e.readRow(rowKey).IsPresent() {
 		return model.ErrPreconditionFailed
 	}
 	if condition.IfETag == "" && condition.IfVersion == 0 {
@@ -121,8 +122,8 @@ func areETagsEqual(left, right string) bool {
 	return strings.Trim(left, `"`) == strings.Trim(right, `"`)
 }
 
-func decodeObject(objectRow row) (*model.Object, error) {
+func decodeObject(objectRow format.Row) (*model.Object, error) {
 	object := &model.Object{}
-	err := errors.Join(decodeValue(objectRow.Summary, &object.Summary), decodeValue(objectRow.Content, &object.Content))
+	err := errors.Join(format.DecodeValue(objectRow.Summary, &object.Summary), format.DecodeValue(objectRow.Content, &object.Content))
 	return object, err
 }

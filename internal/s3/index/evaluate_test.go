@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -62,10 +63,10 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 	var whole snapshot
 	var submittedVideoIDs []string
 	for range 150 {
-		submissions := make([]submission, 1+generator.IntN(16))
+		submissions := make([]format.Submission, 1+generator.IntN(16))
 		for submissionIndex := range submissions {
 			request := generator.drawRequest()
-			submissions[submissionIndex] = submission{Deadline: time.Now().Add(time.Hour), Request: request}
+			submissions[submissionIndex] = format.Submission{Deadline: time.Now().Add(time.Hour), Request: request}
 			submittedVideoIDs = append(submittedVideoIDs, listNewVideoIDs(request)...)
 		}
 		state = state.beginBatch([16]byte{1}, submissions, time.Now())
@@ -96,11 +97,11 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 func recountRows(t *testing.T, database sqldb.Database) snapshot {
 	rows, err := readRange(t.Context(), database, scanRowsStatement, rowkey.AllRows, 1<<20)
 	requireSuccess(t, err)
-	expectedCounters, err := computeCounterDeltas(changeSet{Rows: rows}, nil)
+	expectedCounters, err := computeCounterDeltas(format.ChangeSet{Rows: rows}, nil)
 	requireSuccess(t, err)
 	actualCounters := readCounters(t, database)
 	requireEqual(t, "counters", actualCounters, expectedCounters)
-	whole := snapshot{rows: map[string]row{}, objectCounts: map[int64]int64{}}
+	whole := snapshot{rows: map[string]format.Row{}, objectCounts: map[int64]int64{}}
 	for _, storedRow := range rows {
 		whole.rows[storedRow.Key] = storedRow
 	}
@@ -113,7 +114,7 @@ func recountRows(t *testing.T, database sqldb.Database) snapshot {
 func TestLateRequestIsRefused(t *testing.T) {
 	object := uploadObject(indextest.NewStore(), "text")
 	now := time.Now()
-	submissions := []submission{{Deadline: now, Request: model.Request{PutObject: &model.PutObject{Object: object}}}}
+	submissions := []format.Submission{{Deadline: now, Request: model.Request{PutObject: &model.PutObject{Object: object}}}}
 	evaluated, err := evaluateBatch(snapshot{}, submissions, headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second)))
 	requireSuccess(t, err)
 	requireEqual(t, "refusal", evaluated.Outcome.Responses[0].Refusal, model.ErrDeadlinePassed)

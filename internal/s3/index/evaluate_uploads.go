@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -17,7 +18,7 @@ func (e *evaluation) createUpload(request *model.CreateUpload, result *model.Res
 	upload.ID = fmt.Sprintf("%016x%x", e.getSerialNumber(), e.position.BatchID[:8])
 	upload.CreatedAt = e.time
 	upload.Completion = nil
-	e.writeRow(row{Key: rowkey.EncodeUploadKey(bucket.ID, upload.Key, upload.ID), Summary: encodeValue(&upload)})
+	e.writeRow(format.Row{Key: rowkey.EncodeUploadKey(bucket.ID, upload.Key, upload.ID), Summary: format.EncodeValue(&upload)})
 	result.UploadID = upload.ID
 	return nil
 }
@@ -30,7 +31,7 @@ func (e *evaluation) putPart(put *model.PutPart) error {
 	part := put.Part
 	part.Version = e.position.Sequence
 	part.ModifiedAt = e.time
-	e.writeRow(row{Key: rowkey.EncodePartKey(bucketID, put.UploadID, part.Number), Summary: encodeValue(&part)})
+	e.writeRow(format.Row{Key: rowkey.EncodePartKey(bucketID, put.UploadID, part.Number), Summary: format.EncodeValue(&part)})
 	return nil
 }
 
@@ -57,7 +58,7 @@ func (e *evaluation) completeUpload(request *model.CompleteUpload, result *model
 	e.deleteParts(bucketID, upload.ID)
 	upload.Completion = &model.Completion{Fingerprint: request.Fingerprint, Summary: object.Summary}
 	e.deleteRow(uploadKey)
-	e.writeRow(row{Key: rowkey.GetCompletionKey(uploadKey), Summary: encodeValue(&upload)})
+	e.writeRow(format.Row{Key: rowkey.GetCompletionKey(uploadKey), Summary: format.EncodeValue(&upload)})
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -96,8 +97,8 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 	if err != nil {
 		return err
 	}
-	scan := func(prefix string, expirePage func(context.Context, calendar, []row) error) error {
-		return scanRange(ctx, database, scanSummariesStatement, rowkey.GetPrefixRange(prefix), func(rows []row) error {
+	scan := func(prefix string, expirePage func(context.Context, calendar, []format.Row) error) error {
+		return scanRange(ctx, database, scanSummariesStatement, rowkey.GetPrefixRange(prefix), func(rows []format.Row) error {
 			wait.Sleep(ctx, expiryPagePeriod)
 			return expirePage(ctx, today, rows)
 		})
@@ -118,7 +119,7 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 
 // expireObjects deletes the expired objects among rows of one bucket. The writer evaluates the rules again,
 // and spares an object that was replaced after the scan read it.
-func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) error {
+func (x *Index) expireObjects(ctx context.Context, today calendar, rows []format.Row) error {
 	current, err := x.validateRows(ctx, rowkey.GetPrefixRange(rowkey.KindBucket))
 	if err != nil {
 		return err
@@ -130,7 +131,7 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) e
 	request := &model.DeleteObjects{Bucket: bucket.Name}
 	for _, objectRow := range rows {
 		var summary model.Summary
-		if err := decodeValue(objectRow.Summary, &summary); err != nil {
+		if err := format.DecodeValue(objectRow.Summary, &summary); err != nil {
 			return err
 		}
 		key, ageDays := objectRow.Key[rowkey.BucketPrefixBytes:], today.getAgeDays(summary.ModifiedAt)
@@ -150,7 +151,7 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) e
 	return ignoreRefusal(err)
 }
 
-func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) error {
+func (x *Index) expireUploads(ctx context.Context, today calendar, rows []format.Row) error {
 	// The configuration in memory may lack a new bucket, whose uploads would then count as abandoned.
 	current, err := x.loadConfiguration(ctx, x.getHead().getVersion())
 	if err != nil {
@@ -159,7 +160,7 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) e
 	var requests []*model.ExpireUpload
 	for _, uploadRow := range rows {
 		var upload model.Upload
-		if err := decodeValue(uploadRow.Summary, &upload); err != nil {
+		if err := format.DecodeValue(uploadRow.Summary, &upload); err != nil {
 			return err
 		}
 		request := &model.ExpireUpload{

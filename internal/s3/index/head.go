@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -56,7 +57,7 @@ func generateID() int64 { return rand.Int64() | 1 }
 
 func insertHead(ctx context.Context, q sqldb.Querier, state headState) error {
 	_, err := q.Execute(ctx, "INSERT INTO s3_head (singleton, database_id, sequence, state) VALUES (1, ?, ?, ?)",
-		generateID(), state.Applied.Sequence, encodeStoredValue(&state))
+		generateID(), state.Applied.Sequence, format.EncodeStoredValue(&state))
 	return err
 }
 
@@ -73,12 +74,12 @@ func readHead(ctx context.Context, q sqldb.Querier) (head, error) {
 	if !isFound {
 		return head{}, ErrNotInitialized
 	}
-	err = decodeStoredValue("s3_head", state, &h.headState)
+	err = format.DecodeStoredValue("s3_head", state, &h.headState)
 	return h, err
 }
 
 func writeHeadState(ctx context.Context, q sqldb.Querier, state headState) error {
-	_, err := q.Execute(ctx, "UPDATE s3_head SET sequence = ?, state = ?", state.Applied.Sequence, encodeStoredValue(&state))
+	_, err := q.Execute(ctx, "UPDATE s3_head SET sequence = ?, state = ?", state.Applied.Sequence, format.EncodeStoredValue(&state))
 	return err
 }
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -117,7 +118,7 @@ type Index struct {
 	head     head
 	election election
 	cache    *rowCache
-	waiters  map[uint64]chan<- response
+	waiters  map[uint64]chan<- format.Response
 }
 
 // Open connects to an initialized database, and verifies against the store that it is not an old copy.
@@ -161,7 +162,7 @@ func newIndex(opened storage, options Options) *Index {
 		primaryLosses: wait.NewTrigger(),
 		election:      election{processID: generateID()},
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
-		waiters:       map[uint64]chan<- response{},
+		waiters:       map[uint64]chan<- format.Response{},
 	}
 	x.readLease.Store(&readLease{})
 	x.validation.Store(&validation{configuration: &configuration{}})

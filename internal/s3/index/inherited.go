@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
@@ -54,7 +55,7 @@ func (p *rebuildPlan) inheritLastBatch(ctx context.Context) error {
 	if hasChild || len(p.replay.Segments) == 1 {
 		return nil
 	}
-	var parent changeSet
+	var parent format.ChangeSet
 	if err := p.downloadPayload(ctx, p.replay.Segments[len(p.replay.Segments)-2].ID, &parent); err != nil || parent.State == nil {
 		return err // Journal version 2 names no marker.
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -123,7 +124,7 @@ func (s *storage) describeJournalVideo(ctx context.Context, videoID string) (jou
 	if video.Kind != journal.KindCheckpoint {
 		return video, nil
 	}
-	var record checkpointRecord
+	var record format.CheckpointRecord
 	err = s.downloadPayload(ctx, videoID, &record)
 	video.StartSequence = record.StartSequence
 	video.PageIDs = record.PageIDs

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -51,7 +52,7 @@ func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (P
 		allowsSkipScan: true,
 		encodePrefix:   func(prefix string) string { return rowkey.EncodeObjectKey(bucket.ID, prefix) },
 		decodeKey:      func(rowKey string) (string, string) { return rowKey[rowkey.BucketPrefixBytes:], "" },
-		decodeValue:    func(encoded []byte, summary *model.Summary) error { return decodeValue(encoded, summary) },
+		decodeValue:    func(encoded []byte, summary *model.Summary) error { return format.DecodeValue(encoded, summary) },
 	}
 	return scanner.readNearestPage(ctx, x, rowkey.EncodeObjectKey(bucket.ID, query.After))
 }
@@ -68,7 +69,7 @@ func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQu
 			return rowkey.EncodeBucketPrefix(rowkey.KindUpload, bucket.ID) + rowkey.EscapeString(prefix)
 		},
 		decodeKey:   rowkey.DecodeTerminatedKey,
-		decodeValue: func(encoded []byte, upload *model.Upload) error { return decodeValue(encoded, upload) },
+		decodeValue: func(encoded []byte, upload *model.Upload) error { return format.DecodeValue(encoded, upload) },
 	}
 	afterUploadID := query.AfterUploadID
 	if afterUploadID == "" {
@@ -187,7 +188,7 @@ func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit
 	return len(rows), nil
 }
 
-func (s *listScanner[T]) addRow(scannedRow row) error {
+func (s *listScanner[T]) addRow(scannedRow format.Row) error {
 	key, uploadID := s.decodeKey(scannedRow.Key)
 	commonPrefix := findCommonPrefix(key, s.query)
 	s.remainingKeys.Start = scannedRow.Key + "\x00"

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -46,7 +47,7 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Obje
 	if err != nil {
 		return nil, wrapUnavailable(err)
 	}
-	if !objectRow.isPresent() {
+	if !objectRow.IsPresent() {
 		return nil, model.ErrNoSuchKey
 	}
 	object, err = decodeObject(objectRow)
@@ -62,13 +63,13 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Obje
 // readObjectRow accepts the standby's answer where it would accept the cache's: the row is present, and
 // the standby has every batch that this gateway has seen. The creation of a key is acknowledged without
 // delay, so only the primary can report an absence.
-func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersion, error) {
+func (x *Index) readObjectRow(ctx context.Context, rowKey string) (format.Row, rowVersion, error) {
 	if x.standby != nil {
 		objectRow, version := x.standby.readRow(ctx, rowKey)
 		x.mutex.Lock()
 		isCurrent := x.cache.isCurrent(version)
 		x.mutex.Unlock()
-		if isCurrent && objectRow.isPresent() {
+		if isCurrent && objectRow.IsPresent() {
 			x.metrics.standbyLookups.Inc()
 			return objectRow, version, nil
 		}
@@ -79,12 +80,12 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 
 // readRowWithoutPoll is readObjectRow while the primary is probably unreachable. The standby then never catches up, so it
 // may lack batches that the last poll has seen, if they did not change this row.
-func (x *Index) readRowWithoutPoll(ctx context.Context, rowKey string) (row, rowVersion, error) {
+func (x *Index) readRowWithoutPoll(ctx context.Context, rowKey string) (format.Row, rowVersion, error) {
 	objectRow, version, err := readVersionedRow(ctx, x.standby.database, rowKey, staleReadTimeout)
 	x.mutex.Lock()
 	isUnchanged := x.cache.isUnchangedSince(rowKey, version)
 	x.mutex.Unlock()
-	if err == nil && isUnchanged && objectRow.isPresent() {
+	if err == nil && isUnchanged && objectRow.IsPresent() {
 		x.metrics.standbyLookups.Inc()
 		return objectRow, version, nil
 	}
@@ -93,10 +94,10 @@ func (x *Index) readRowWithoutPoll(ctx context.Context, rowKey string) (row, row
 }
 
 // readPrimaryRow fails unless the answer comes from the server that the last poll has verified.
-func (x *Index) readPrimaryRow(ctx context.Context, rowKey string) (row, rowVersion, error) {
+func (x *Index) readPrimaryRow(ctx context.Context, rowKey string) (format.Row, rowVersion, error) {
 	polled, err := x.validateRows(ctx, rowkey.GetSingleKeyRange(rowKey))
 	if err != nil {
-		return row{}, rowVersion{}, err
+		return format.Row{}, rowVersion{}, err
 	}
 	storedRow, version, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
 	return storedRow, version, cmp.Or(err, polled.version.checkSuccessor(version))
@@ -120,14 +121,14 @@ func openStandby(options Options) (*standby, error) {
 }
 
 // readRow returns the zero values if the standby does not answer.
-func (s *standby) readRow(ctx context.Context, rowKey string) (row, rowVersion) {
+func (s *standby) readRow(ctx context.Context, rowKey string) (format.Row, rowVersion) {
 	if failedAt := s.failedAt.Load(); failedAt != nil && time.Since(*failedAt) < standbyRetryDelay {
-		return row{}, rowVersion{}
+		return format.Row{}, rowVersion{}
 	}
 	storedRow, version, err := readVersionedRow(context.WithoutCancel(ctx), s.database, rowKey, standbyTimeout)
 	if err != nil {
 		s.failedAt.Store(new(time.Now()))
-		return row{}, rowVersion{}
+		return format.Row{}, rowVersion{}
 	}
 	return storedRow, version
 }
@@ -156,9 +157,9 @@ func (x *Index) GetUpload(ctx context.Context, name model.UploadName) (*model.Up
 		if err != nil {
 			return nil, wrapUnavailable(err)
 		}
-		if uploadRow.isPresent() {
+		if uploadRow.IsPresent() {
 			upload := &model.Upload{}
-			return upload, decodeValue(uploadRow.Summary, upload)
+			return upload, format.DecodeValue(uploadRow.Summary, upload)
 		}
 	}
 	return nil, model.ErrNoSuchUpload
@@ -194,7 +195,7 @@ func (x *Index) ListParts(ctx context.Context, name model.UploadName, afterNumbe
 	}
 	parts := make([]model.Part, min(len(rows), limit))
 	for partIndex := range parts {
-		if err := decodeValue(rows[partIndex].Summary, &parts[partIndex]); err != nil {
+		if err := format.DecodeValue(rows[partIndex].Summary, &parts[partIndex]); err != nil {
 			return nil, false, err
 		}
 	}

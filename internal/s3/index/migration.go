@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -25,7 +26,7 @@ func (s *storage) requireNoSchema1Discards(ctx context.Context, previous head, p
 	if errors.Is(previousErr, errEarlierSchema) {
 		var encodedState []byte
 		_, err := sqldb.QueryRow(ctx, s.database, "SELECT state FROM s3_head", nil, &encodedState)
-		stateErr = errors.Join(err, decodeValue(encodedState, &state))
+		stateErr = errors.Join(err, format.DecodeValue(encodedState, &state))
 	}
 	if stateErr == nil && state.Lineage.Term == 0 {
 		registeredSequence, err := readLastRegisteredSequence(ctx, s.database)
@@ -68,7 +69,7 @@ func (s *storage) migrateFromSchema1(ctx context.Context, q sqldb.Querier) error
 		return err
 	}
 	var state headState
-	err := decodeValue(encodedState, &state)
+	err := format.DecodeValue(encodedState, &state)
 	if err == nil {
 		state.TiebreakerIDs, err = s.deriveTiebreakers(ctx, state.listMarkerIDs())
 	}
@@ -85,7 +86,7 @@ func (s *storage) migrateFromSchema1(ctx context.Context, q sqldb.Querier) error
 		// Only the processes of the former release wait for these.
 		"DELETE FROM s3_requests",
 		"DELETE FROM s3_outcomes",
-		fmt.Sprint("UPDATE s3_videos SET reference_count = reference_count * ", referenceCountUnit),
+		fmt.Sprint("UPDATE s3_videos SET reference_count = reference_count * ", format.ReferenceCountUnit),
 	}
 	if err := executeDefinitions(ctx, q, statements); err != nil {
 		return err
@@ -94,12 +95,12 @@ func (s *storage) migrateFromSchema1(ctx context.Context, q sqldb.Querier) error
 		return err
 	}
 	if pending != nil {
-		if _, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (1, ?)", addChecksum(pending)); err != nil {
+		if _, err := q.Execute(ctx, "INSERT INTO s3_pending VALUES (1, ?)", format.AddChecksum(pending)); err != nil {
 			return err
 		}
 	}
 	// This fences the writer of the former release.
-	if _, err := q.Execute(ctx, "UPDATE s3_head SET writer_id = 0, state = ?", encodeStoredValue(&state)); err != nil {
+	if _, err := q.Execute(ctx, "UPDATE s3_head SET writer_id = 0, state = ?", format.EncodeStoredValue(&state)); err != nil {
 		return err
 	}
 	return insertSchemaVersion(ctx, q, s.key)
@@ -113,9 +114,9 @@ func copyFormerRows(ctx context.Context, q sqldb.Querier) error {
 		if err != nil {
 			return err
 		}
-		var rows []row
+		var rows []format.Row
 		err = q.Query(ctx, statement, []any{[]byte(lastRowKey), limit}, func(scan sqldb.ScanFunc) error {
-			var scanned row
+			var scanned format.Row
 			if err := scan(&scanned.Key, &scanned.Summary, &scanned.Content); err != nil {
 				return err
 			}
@@ -146,7 +147,7 @@ func dropFormerRows(ctx context.Context, q sqldb.Querier) error {
 		return err
 	}
 	if skippedRowCount != 0 {
-		return fmt.Errorf("%w: the scan has skipped rows: skippedRowCount=%d", ErrDamagedDatabase, skippedRowCount)
+		return fmt.Errorf("%w: the scan has skipped rows: skippedRowCount=%d", format.ErrDamagedDatabase, skippedRowCount)
 	}
 	_, err := q.Execute(ctx, "DROP TABLE s3_former_rows")
 	return err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -97,7 +98,7 @@ func (s *schema1Index) registerDiscardedSegment(t testing.TB) {
 	inventory, err := s.readInventory(t.Context(), nil)
 	requireSuccess(t, err)
 	header := journal.Header{Kind: journal.KindSegment, IndexID: inventory.videos[0].IndexID, Epoch: 1, Sequence: 1000, BatchID: journal.BatchID{1}}
-	discarded, err := s.uploadJournalVideo(t.Context(), header, encodeValue(&changeSet{}))
+	discarded, err := s.uploadJournalVideo(t.Context(), header, format.EncodeValue(&format.ChangeSet{}))
 	requireSuccess(t, err)
 	requireSuccess(t, registerJournalVideos(t.Context(), s.database, discarded))
 }
@@ -201,7 +202,7 @@ func testMigrationFencesFormerWriter(t testing.TB, s *schema1Index) {
 	var state []byte
 	_, err = sqldb.QueryRow(t.Context(), s.database, "SELECT writer_id, state FROM s3_head", nil, &writerID, &state)
 	requireSuccess(t, err)
-	if err := decodeValue(state, &headState{}); writerID == formerWriterID || err == nil {
+	if err := format.DecodeValue(state, &headState{}); writerID == formerWriterID || err == nil {
 		t.Errorf("writerID=%d decodeError=%v, expected neither a lease nor a state that the former release decodes", writerID, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -67,8 +68,8 @@ func (c *objectCache) getObject(name objectName) *model.Object {
 }
 
 // addObject caches the decoded objectRow, unless its key is already cached.
-func (c *objectCache) addObject(objectRow row, object *model.Object) {
-	entry := &cachedObject{object: object, sizeBytes: objectRow.getSizeBytes() + cacheEntryOverheadBytes}
+func (c *objectCache) addObject(objectRow format.Row, object *model.Object) {
+	entry := &cachedObject{object: object, sizeBytes: objectRow.GetSizeBytes() + cacheEntryOverheadBytes}
 	if entry.sizeBytes > c.maxBytes || c.evictionOrder.Contains(objectRow.Key) {
 		return
 	}

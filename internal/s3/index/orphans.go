@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -112,7 +113,7 @@ func (c *consistencyCheck) deleteOrphans(ctx context.Context) error {
 }
 
 // findUsedOrphans returns those of the OrphanIDs of submissions that the database needs in state.
-func findUsedOrphans(ctx context.Context, q sqldb.Querier, state headState, submissions []submission) (videoIDSet, error) {
+func findUsedOrphans(ctx context.Context, q sqldb.Querier, state headState, submissions []format.Submission) (videoIDSet, error) {
 	var orphanIDs []string
 	for _, submitted := range submissions {
 		if barrier := submitted.Request.Barrier; barrier != nil {

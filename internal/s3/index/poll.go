@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -176,7 +177,7 @@ func (x *Index) pollHead(ctx context.Context) error {
 
 // answerWaiters needs x.mutex. A new server evaluates no request that was meant for the former one, so such a
 // request fails at once: if it takes effect, it precedes every later request.
-func (x *Index) answerWaiters(outcomes []outcome, isNewServer bool) {
+func (x *Index) answerWaiters(outcomes []format.Outcome, isNewServer bool) {
 	for _, next := range outcomes {
 		for _, answer := range next.Responses {
 			if waiter := x.waiters[answer.SubmissionID]; waiter != nil {
@@ -187,7 +188,7 @@ func (x *Index) answerWaiters(outcomes []outcome, isNewServer bool) {
 	}
 	if isNewServer {
 		for _, waiter := range x.waiters {
-			waiter <- response{Refusal: model.ErrServerChanged}
+			waiter <- format.Response{Refusal: model.ErrServerChanged}
 		}
 		clear(x.waiters)
 	}
@@ -220,7 +221,7 @@ func (x *Index) detectLostBatch(ctx context.Context, previous, current head) err
 }
 
 // readOutcomes returns the retained outcomes of the batches between two heads.
-func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outcomes []outcome, err error) {
+func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outcomes []format.Outcome, err error) {
 	if current.databaseID != previous.databaseID || current.Applied == previous.Applied {
 		return nil, nil
 	}
@@ -239,15 +240,15 @@ func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outco
 		if err := scan(&encoded); err != nil {
 			return err
 		}
-		outcomes = append(outcomes, outcome{})
-		return decodeStoredValue("s3_outcomes", encoded, &outcomes[len(outcomes)-1])
+		outcomes = append(outcomes, format.Outcome{})
+		return format.DecodeStoredValue("s3_outcomes", encoded, &outcomes[len(outcomes)-1])
 	})
 	return outcomes, err
 }
 
 // refreshConfiguration returns a configuration that reflects at least current. If this process has missed
 // a batch, the database may be another one, so it first verifies the markers.
-func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes []outcome) (*configuration, error) {
+func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes []format.Outcome) (*configuration, error) {
 	x.mutex.Lock()
 	isContinued := x.cache.isContinuedBy(current, outcomes)
 	x.mutex.Unlock()
@@ -256,7 +257,7 @@ func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes
 			return nil, err
 		}
 	}
-	changesConfiguration := func(next outcome) bool {
+	changesConfiguration := func(next format.Outcome) bool {
 		return slices.ContainsFunc(next.InvalidatedKeys, rowkey.ConfigurationRows.Contains)
 	}
 	if isContinued && !slices.ContainsFunc(outcomes, changesConfiguration) {

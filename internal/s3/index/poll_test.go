@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
@@ -28,7 +29,7 @@ func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
 func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
 	cache := newObjectCache(3*cacheEntryOverheadBytes + 100)
 	for keyIndex := range 10 {
-		cache.addObject(row{Key: rowkey.EncodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
+		cache.addObject(format.Row{Key: rowkey.EncodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
 		cache.getObject(objectName{1, "0"})
 	}
 	var cachedIndexes []int

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
 
@@ -45,8 +46,8 @@ func (s headState) startEpoch(now time.Time) headState {
 }
 
 // beginBatch returns the state in which a batch is evaluated. The batch retires the first of s.MarkerIDs.
-func (s headState) beginBatch(batchID journal.BatchID, submissions []submission, now time.Time) headState {
-	s.Pending = position{
+func (s headState) beginBatch(batchID journal.BatchID, submissions []format.Submission, now time.Time) headState {
+	s.Pending = format.Position{
 		Epoch:      s.Epoch,
 		Sequence:   s.Applied.Sequence + 1,
 		UnixMillis: now.UnixMilli(),
@@ -63,7 +64,7 @@ func (s headState) beginBatch(batchID journal.BatchID, submissions []submission,
 }
 
 // recordEvaluation returns the state after step 1, given the batch that evaluated a prefix of submissions.
-func (s headState) recordEvaluation(evaluated batch, submissions []submission) headState {
+func (s headState) recordEvaluation(evaluated format.Batch, submissions []format.Submission) headState {
 	hasChange := len(evaluated.Changes.Rows) > 0
 	for submissionIndex, answer := range evaluated.Outcome.Responses {
 		barrier := submissions[submissionIndex].Request.Barrier
@@ -78,14 +79,14 @@ func (s headState) recordEvaluation(evaluated batch, submissions []submission) h
 	return s
 }
 
-func (s headState) buildSegmentState() *segmentState {
-	return &segmentState{s.Lineage, s.CollectionPausedUntilMillis, s.MarkerIDs[0], s.OwnerMarkerIDs[0]}
+func (s headState) buildSegmentState() *format.SegmentState {
+	return &format.SegmentState{Lineage: s.Lineage, CollectionPausedUntilMillis: s.CollectionPausedUntilMillis, NextMarkerID: s.MarkerIDs[0], OwnerMarkerID: s.OwnerMarkerIDs[0]}
 }
 
 // finishBatch returns the state after step 3.
 func (s headState) finishBatch(newMarkerID string) headState {
 	s.Applied = s.Pending
-	s.Pending = position{}
+	s.Pending = format.Position{}
 	s.MarkerIDs = slices.Concat(s.MarkerIDs, []string{newMarkerID})
 	return s
 }
@@ -187,7 +188,7 @@ func (s headState) getBranch() journal.Branch {
 	return branch
 }
 
-func (s headState) hasPendingBatch() bool { return s.Pending != position{} }
+func (s headState) hasPendingBatch() bool { return s.Pending != format.Position{} }
 
 // getLastSequence returns the sequence of the last batch that the database has, applied or not.
 func (s headState) getLastSequence() int64 { return max(s.Applied.Sequence, s.Pending.Sequence) }
@@ -208,13 +209,13 @@ func (s headState) hasTiebreaker(videoID string) bool {
 	return slices.Contains(slices.Concat(s.TiebreakerIDs...), videoID)
 }
 
-func (s headState) buildHeader(kind journal.Kind, at position) journal.Header {
+func (s headState) buildHeader(kind journal.Kind, at format.Position) journal.Header {
 	return journal.Header{
 		Kind: kind, IndexID: s.IndexID,
 		Epoch: at.Epoch, Sequence: at.Sequence, UnixMillis: at.UnixMillis, BatchID: at.BatchID, ParentID: at.ParentID,
 	}
 }
 
-func getPosition(header journal.Header) position {
-	return position{header.Epoch, header.Sequence, header.UnixMillis, header.BatchID, header.ParentID}
+func getPosition(header journal.Header) format.Position {
+	return format.Position{Epoch: header.Epoch, Sequence: header.Sequence, UnixMillis: header.UnixMillis, BatchID: header.BatchID, ParentID: header.ParentID}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -65,7 +66,7 @@ func (q *requestQueue) forwardSubmissions(ctx context.Context, database sqldb.Qu
 		return nil
 	}
 	const statement = "INSERT INTO s3_requests VALUES (?, ?)"
-	_, err := database.Execute(ctx, statement, time.Now().UnixMilli(), addChecksum(bytes.Join(encoded, nil)))
+	_, err := database.Execute(ctx, statement, time.Now().UnixMilli(), format.AddChecksum(bytes.Join(encoded, nil)))
 	return err
 }
 
@@ -84,10 +85,10 @@ func (q *requestQueue) receiveSubmissions(ctx context.Context, database sqldb.Qu
 		if err := scan(&stored); err != nil {
 			return err
 		}
-		if !bytes.HasPrefix(stored, []byte{checksumTag}) {
+		if !bytes.HasPrefix(stored, []byte{format.ChecksumTag}) {
 			return nil // A gateway of release 0.5.0 has forwarded these just after the migration, and answers 503.
 		}
-		joined, err := removeChecksum("s3_requests", stored)
+		joined, err := format.RemoveChecksum("s3_requests", stored)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -130,7 +131,7 @@ func (p *rebuildPlan) replaceTables(ctx context.Context, q sqldb.Querier) (Rebui
 	if err != nil {
 		return report, err
 	}
-	if err := insertPendingBatch(ctx, q, batch{Changes: lastChanges, Outcome: outcome{Position: p.state.Pending}}); err != nil {
+	if err := insertPendingBatch(ctx, q, format.Batch{Changes: lastChanges, Outcome: format.Outcome{Position: p.state.Pending}}); err != nil {
 		return report, err
 	}
 	if err := p.registerJournal(ctx, q); err != nil {
@@ -145,8 +146,8 @@ func (p *rebuildPlan) replaceTables(ctx context.Context, q sqldb.Querier) (Rebui
 }
 
 // replayVideos applies the pages and segments of the replay, and returns the changes of the last segment.
-func (p *rebuildPlan) replayVideos(ctx context.Context, q sqldb.Querier) (lastChanges changeSet, err error) {
-	err = p.downloadChanges(ctx, p.replay.Checkpoint.PageIDs, func(pages []changeSet) error {
+func (p *rebuildPlan) replayVideos(ctx context.Context, q sqldb.Querier) (lastChanges format.ChangeSet, err error) {
+	err = p.downloadChanges(ctx, p.replay.Checkpoint.PageIDs, func(pages []format.ChangeSet) error {
 		for _, page := range pages {
 			if err := applyChanges(ctx, q, page, listAbsentRows(page)); err != nil {
 				return err
@@ -155,38 +156,38 @@ func (p *rebuildPlan) replayVideos(ctx context.Context, q sqldb.Querier) (lastCh
 		return nil
 	})
 	if err != nil {
-		return changeSet{}, err
+		return format.ChangeSet{}, err
 	}
-	err = p.downloadChanges(ctx, p.replay.ListSegmentIDs(), func(segments []changeSet) error {
+	err = p.downloadChanges(ctx, p.replay.ListSegmentIDs(), func(segments []format.ChangeSet) error {
 		lastChanges = segments[len(segments)-1]
 		merged, err := mergeChanges(segments)
 		if err != nil {
 			return err
 		}
-		return applyChanges(ctx, q, merged, map[string]row{})
+		return applyChanges(ctx, q, merged, map[string]format.Row{})
 	})
 	return lastChanges, err
 }
 
 // listAbsentRows returns the previous state of a page's rows. Pages are disjoint, and are applied to empty tables.
-func listAbsentRows(page changeSet) map[string]row {
-	rows := make(map[string]row, len(page.Rows))
+func listAbsentRows(page format.ChangeSet) map[string]format.Row {
+	rows := make(map[string]format.Row, len(page.Rows))
 	for _, pageRow := range page.Rows {
-		rows[pageRow.Key] = row{Key: pageRow.Key}
+		rows[pageRow.Key] = format.Row{Key: pageRow.Key}
 	}
 	return rows
 }
 
 // mergeChanges returns the combined effect of segments. PostgreSQL keeps each version of a row until its transaction
 // ends, so updating a bucket's usage once for each segment would take quadratic time.
-func mergeChanges(segments []changeSet) (merged changeSet, err error) {
-	rows := map[string]row{}
+func mergeChanges(segments []format.ChangeSet) (merged format.ChangeSet, err error) {
+	rows := map[string]format.Row{}
 	for _, changes := range segments {
 		merged.UnusedVideoIDs = append(merged.UnusedVideoIDs, changes.UnusedVideoIDs...)
 		for _, changedRow := range changes.Rows {
-			replacedExtents, err := decodeExtents(rows[changedRow.Key])
+			replacedExtents, err := format.DecodeExtents(rows[changedRow.Key])
 			if err != nil {
-				return changeSet{}, err
+				return format.ChangeSet{}, err
 			}
 			merged.UnusedVideoIDs = append(merged.UnusedVideoIDs, listVideoIDs(replacedExtents)...)
 			rows[changedRow.Key] = changedRow
@@ -221,9 +222,9 @@ func (p *rebuildPlan) registerJournal(ctx context.Context, q sqldb.Querier) erro
 
 // countMissingExtents fails at the first extent that the store lacks, unless the options allow it.
 func (p *rebuildPlan) countMissingExtents(ctx context.Context, q sqldb.Querier) (missingCount int, err error) {
-	err = scanRange(ctx, q, scanRowsStatement, rowkey.AllRows, func(rows []row) error {
+	err = scanRange(ctx, q, scanRowsStatement, rowkey.AllRows, func(rows []format.Row) error {
 		for _, scannedRow := range rows {
-			extents, err := decodeExtents(scannedRow)
+			extents, err := format.DecodeExtents(scannedRow)
 			if err != nil {
 				return err
 			}

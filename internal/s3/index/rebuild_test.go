@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -36,7 +37,7 @@ func readCounters(t testing.TB, database sqldb.Database) counterDeltas {
 	dump := dumpTables(t, database, "s3_videos", "s3_usage")
 	for values := dump["s3_videos"]; len(values) > 0; values = values[columnCounts["s3_videos"]:] {
 		if count := values[1].(int64); count != 0 {
-			counters.referenceCounts[videoid.ID(values[0].([]byte)).String()] = count / referenceCountUnit
+			counters.referenceCounts[videoid.ID(values[0].([]byte)).String()] = count / format.ReferenceCountUnit
 		}
 	}
 	for values := dump["s3_usage"]; len(values) > 0; values = values[columnCounts["s3_usage"]:] {

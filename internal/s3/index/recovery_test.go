@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -165,8 +166,8 @@ func testRowsDifferFromJournal(t testing.TB, f *fixture) {
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
 	for _, key := range []string{"b", "d"} { // One row is in a page, and the other in a segment.
-		lostRow := changeSet{Rows: []row{{Key: rowkey.EncodeObjectKey(bucket.ID, key)}}}
-		requireSuccess(t, applyChanges(t.Context(), f.database, lostRow, map[string]row{}))
+		lostRow := format.ChangeSet{Rows: []format.Row{{Key: rowkey.EncodeObjectKey(bucket.ID, key)}}}
+		requireSuccess(t, applyChanges(t.Context(), f.database, lostRow, map[string]format.Row{}))
 		requireError(t, f.WriteCheckpoint(t.Context()), errDifferentRows)
 		requireEqual(t, "problemCount", len(f.runCheck(CheckOptions{ShouldDeleteOrphans: true}).Problems), 1)
 		requireSuccess(t, f.OverwriteJournal(t.Context()))

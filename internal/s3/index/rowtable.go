@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -54,53 +55,53 @@ func scanRowResult(scan sqldb.ScanFunc, destinations ...any) (r rowResult, err e
 }
 
 // getVerifiedRow returns the zero value for a result without a row.
-func (r rowResult) getVerifiedRow(hasContent bool) (row, error) {
+func (r rowResult) getVerifiedRow(hasContent bool) (format.Row, error) {
 	for _, adjacent := range [][]byte{r.predecessor, r.successor} {
 		if adjacent != nil {
-			if err := verifyRowFields(splitAdjacentRow(adjacent)); err != nil {
-				return row{}, err
+			if err := format.VerifyRowFields(splitAdjacentRow(adjacent)); err != nil {
+				return format.Row{}, err
 			}
 		}
 	}
 	if r.key == nil && r.checksums == nil {
-		return row{}, nil
+		return format.Row{}, nil
 	}
 	fields := [][]byte{r.key, r.summary, r.content}
 	if !hasContent {
 		fields = fields[:2]
 	}
-	return row{Key: string(r.key), Summary: r.summary, Content: r.content}, verifyRowFields(r.checksums, fields...)
+	return format.Row{Key: string(r.key), Summary: r.summary, Content: r.content}, format.VerifyRowFields(r.checksums, fields...)
 }
 
 func splitAdjacentRow(adjacent []byte) (checksums, key []byte) {
-	offset := min(len(adjacent), rowChecksumBytes)
+	offset := min(len(adjacent), format.RowChecksumBytes)
 	return adjacent[:offset], adjacent[offset:]
 }
 
 // getSearchedRow returns the row of rowKey, which may be absent.
-func (r rowResult) getSearchedRow(rowKey string) (row, error) {
+func (r rowResult) getSearchedRow(rowKey string) (format.Row, error) {
 	found, err := r.getVerifiedRow(true)
 	if err != nil {
-		return row{}, err
+		return format.Row{}, err
 	}
 	_, predecessorKey := splitAdjacentRow(r.predecessor)
 	_, successorKey := splitAdjacentRow(r.successor)
-	if found.isPresent() && found.Key != rowKey ||
+	if found.IsPresent() && found.Key != rowKey ||
 		string(predecessorKey) >= rowKey || r.successor != nil && string(successorKey) <= rowKey {
-		return row{}, newOrderError(rowKey)
+		return format.Row{}, newOrderError(rowKey)
 	}
 	found.Key = rowKey
 	return found, nil
 }
 
 func newOrderError(rowKey string) error {
-	return fmt.Errorf("%w: the keys are out of order: rowKey=%.200q", ErrDamagedDatabase, rowKey)
+	return fmt.Errorf("%w: the keys are out of order: rowKey=%.200q", format.ErrDamagedDatabase, rowKey)
 }
 
 // readVersionedRow reads a row and the head in one statement, and so from one snapshot.
 func readVersionedRow(
 	ctx context.Context, q sqldb.Querier, rowKey string, timeout time.Duration,
-) (storedRow row, version rowVersion, err error) {
+) (storedRow format.Row, version rowVersion, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// PostgreSQL infers the type of a parameter from the other argument of coalesce.
@@ -120,11 +121,11 @@ func readVersionedRow(
 }
 
 // loadRows adds the rows of rowKeys to rows, also the absent ones. It skips the keys that rows already has.
-func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]row) error {
+func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]format.Row) error {
 	var arguments []any
 	for _, rowKey := range rowKeys {
 		if _, isLoaded := rows[rowKey]; !isLoaded {
-			rows[rowKey] = row{Key: rowKey}
+			rows[rowKey] = format.Row{Key: rowKey}
 			arguments = append(arguments, []byte(rowKey))
 		}
 	}
@@ -140,7 +141,7 @@ func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[s
 }
 
 // readRange returns the first limit rows of keys. statement is scanRowsStatement or scanSummariesStatement.
-func readRange(ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, limit int) ([]row, error) {
+func readRange(ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, limit int) ([]format.Row, error) {
 	rows, _, err := readVersionedRange(ctx, q, statement, keys, limit)
 	return rows, err
 }
@@ -148,7 +149,7 @@ func readRange(ctx context.Context, q sqldb.Querier, statement string, keys rowk
 // readVersionedRange also returns the state of the database that the rows reflect.
 func readVersionedRange(
 	ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, limit int, furtherArguments ...any,
-) (rows []row, version rowVersion, err error) {
+) (rows []format.Row, version rowVersion, err error) {
 	hasHead := false
 	hasContent := statement == scanRowsStatement
 	arguments := append([]any{[]byte(keys.Start), []byte(keys.End), limit}, furtherArguments...)
@@ -163,9 +164,9 @@ func readVersionedRange(
 		switch {
 		case err != nil:
 			return err
-		case !scanned.isPresent() && result.predecessor != nil && string(predecessorKey) >= keys.Start:
+		case !scanned.IsPresent() && result.predecessor != nil && string(predecessorKey) >= keys.Start:
 			return newOrderError(string(predecessorKey))
-		case !scanned.isPresent() || scanned.Key >= keys.End:
+		case !scanned.IsPresent() || scanned.Key >= keys.End:
 			return nil
 		case scanned.Key < keys.Start || len(rows) > 0 && scanned.Key <= rows[len(rows)-1].Key:
 			return newOrderError(scanned.Key)
@@ -180,7 +181,7 @@ func readVersionedRange(
 }
 
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
-func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, visit func([]row) error) error {
+func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys rowkey.Range, visit func([]format.Row) error) error {
 	for {
 		limit := scanPageRowCount
 		if statement == scanRowsStatement {
@@ -201,12 +202,12 @@ func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys rowk
 }
 
 // writeRows inserts, replaces or deletes each of changedRows.
-func writeRows(ctx context.Context, q sqldb.Querier, changedRows []row) error {
+func writeRows(ctx context.Context, q sqldb.Querier, changedRows []format.Row) error {
 	var deletedKeys, rowValues []any
 	for _, changedRow := range changedRows {
 		key := []byte(changedRow.Key)
-		if changedRow.isPresent() {
-			checksums := computeChecksums(key, changedRow.Summary, changedRow.Content)
+		if changedRow.IsPresent() {
+			checksums := format.ComputeChecksums(key, changedRow.Summary, changedRow.Content)
 			rowValues = append(rowValues, key, checksums, changedRow.Summary, changedRow.Content)
 		} else {
 			deletedKeys = append(deletedKeys, key)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -75,7 +76,7 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 }
 
 // checkDurability checks that the acknowledged uploads alone suffice to rebuild applied.
-func (s *simulation) checkDurability(applied position) {
+func (s *simulation) checkDurability(applied format.Position) {
 	videos := s.listDurableVideos()
 	replay, err := s.planReplay(videos)
 	if !slices.ContainsFunc(replay.Segments, func(video journal.Video) bool { return video.BatchID == applied.BatchID }) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -82,8 +83,8 @@ func (b *batchTree) observeUpload(video []byte) {
 	if header.Kind != journal.KindSegment || b.nodes[header.BatchID] != nil {
 		return
 	}
-	var changes changeSet
-	requireSuccess(b.t, decodeValue(payload, &changes))
+	var changes format.ChangeSet
+	requireSuccess(b.t, format.DecodeValue(payload, &changes))
 	parent := b.nodes[header.ParentID]
 	node := &batchNode{Header: header, parent: parent, objects: maps.Clone(parent.objects)}
 	for _, changedRow := range changes.Rows {
@@ -92,7 +93,7 @@ func (b *batchTree) observeUpload(video []byte) {
 		}
 		key := changedRow.Key[rowkey.BucketPrefixBytes:]
 		delete(node.objects, key)
-		if changedRow.isPresent() {
+		if changedRow.IsPresent() {
 			object, err := decodeObject(changedRow)
 			requireSuccess(b.t, err)
 			node.objects[key] = *object

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -143,18 +144,18 @@ func (s *storage) downloadPayload(ctx context.Context, videoID string, payload m
 	if err != nil {
 		return err
 	}
-	return decodeValue(encoded, payload)
+	return format.DecodeValue(encoded, payload)
 }
 
 // downloadChanges passes the payloads of pages or segments to visit, in their order and a group at a time.
-func (s *storage) downloadChanges(ctx context.Context, videoIDs []string, visit func([]changeSet) error) error {
+func (s *storage) downloadChanges(ctx context.Context, videoIDs []string, visit func([]format.ChangeSet) error) error {
 	for len(videoIDs) > 0 {
 		videoCount := 0
 		for sizeBytes := int64(0); videoCount < min(len(videoIDs), downloadGroupVideoCount) && sizeBytes < downloadGroupBytes; {
 			sizeBytes += parseVideoID(videoIDs[videoCount]).GetSizeBytes()
 			videoCount++
 		}
-		group := make([]changeSet, videoCount)
+		group := make([]format.ChangeSet, videoCount)
 		downloads, downloadContext := errgroup.WithContext(ctx)
 		downloads.SetLimit(storeConcurrency)
 		for videoIndex := range group {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
 
@@ -61,9 +62,9 @@ func (x *Index) submitOnce(ctx context.Context, request model.Request) (model.Re
 	return answer.Result, nil
 }
 
-func (x *Index) awaitResponse(ctx context.Context, request model.Request) (response, error) {
-	submitted := submission{ID: rand.Uint64(), Deadline: time.Now().Add(requestLifetime), Request: request}
-	responses := make(chan response, 1)
+func (x *Index) awaitResponse(ctx context.Context, request model.Request) (format.Response, error) {
+	submitted := format.Submission{ID: rand.Uint64(), Deadline: time.Now().Add(requestLifetime), Request: request}
+	responses := make(chan format.Response, 1)
 	x.mutex.Lock()
 	x.waiters[submitted.ID] = responses
 	submitted.ServerID = x.head.serverID
@@ -73,18 +74,18 @@ func (x *Index) awaitResponse(ctx context.Context, request model.Request) (respo
 		defer x.mutex.Unlock()
 		delete(x.waiters, submitted.ID)
 	}()
-	x.queue.pushBack(encodeValue(&submitted))
+	x.queue.pushBack(format.EncodeValue(&submitted))
 	x.writerTrigger.Fire()
 	select {
 	case answer := <-responses:
 		if answer.Refusal == model.ErrDeadlinePassed || answer.Refusal == model.ErrServerChanged {
-			return response{}, errors.New(string(answer.Refusal))
+			return format.Response{}, errors.New(string(answer.Refusal))
 		}
 		return answer, nil
 	case <-x.closed:
-		return response{}, errors.New("the index is closed")
+		return format.Response{}, errors.New("the index is closed")
 	case <-ctx.Done():
-		return response{}, fmt.Errorf("wait for the writer to journal the request: %w", ctx.Err())
+		return format.Response{}, fmt.Errorf("wait for the writer to journal the request: %w", ctx.Err())
 	}
 }
 

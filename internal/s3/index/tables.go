@@ -6,14 +6,15 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
 // loadSnapshot reads everything that evaluateBatch needs for submissions.
-func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []submission) (snapshot, error) {
-	stored := snapshot{rows: map[string]row{}, objectCounts: map[int64]int64{}}
+func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []format.Submission) (snapshot, error) {
+	stored := snapshot{rows: map[string]format.Row{}, objectCounts: map[int64]int64{}}
 	bucketIDs := map[string]int64{}
 	collectReads := func() (reads readSet) {
 		for _, submitted := range submissions {
@@ -26,9 +27,9 @@ func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []submission
 		return snapshot{}, err
 	}
 	for rowKey, storedRow := range stored.rows {
-		if rowkey.GetKind(rowKey) == rowkey.KindBucket && storedRow.isPresent() {
+		if rowkey.GetKind(rowKey) == rowkey.KindBucket && storedRow.IsPresent() {
 			var bucket model.Bucket
-			if err := decodeValue(storedRow.Summary, &bucket); err != nil {
+			if err := format.DecodeValue(storedRow.Summary, &bucket); err != nil {
 				return snapshot{}, err
 			}
 			bucketIDs[bucket.Name] = bucket.ID
@@ -60,17 +61,17 @@ func readVerifiedObjectCount(ctx context.Context, q sqldb.Querier, bucketID int6
 	rows, err := readRange(ctx, q, scanSummariesStatement, keys, int(max(usage.ObjectCount, 0))+1)
 	if err == nil && int64(len(rows)) != usage.ObjectCount {
 		err = fmt.Errorf("%w: a bucket's rows differ from its usage: bucketID=%d objectCount=%d",
-			ErrDamagedDatabase, bucketID, usage.ObjectCount)
+			format.ErrDamagedDatabase, bucketID, usage.ObjectCount)
 	}
 	return usage.ObjectCount, err
 }
 
 // verifyReferenceCounts checks that each extent of the rows of rowKeys has a count. If damage has hidden one, a copy
 // would start a new count, and the deletion of that copy would release a video that its source still needs.
-func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]row) error {
+func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]format.Row) error {
 	var videoIDs []string
 	for _, rowKey := range slices.Compact(slices.Sorted(slices.Values(rowKeys))) {
-		extents, err := decodeExtents(rows[rowKey])
+		extents, err := format.DecodeExtents(rows[rowKey])
 		if err != nil {
 			return err
 		}
@@ -79,12 +80,12 @@ func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []strin
 	const statement = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
 	countedIDs, err := queryVideoIDs(ctx, q, statement, videoIDs)
 	if err == nil && slices.ContainsFunc(videoIDs, func(videoID string) bool { return !countedIDs[videoID] }) {
-		err = fmt.Errorf("%w: an extent of the source of a copy has no reference count", ErrDamagedDatabase)
+		err = fmt.Errorf("%w: an extent of the source of a copy has no reference count", format.ErrDamagedDatabase)
 	}
 	return err
 }
 
-func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[string]row) error {
+func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[string]format.Row) error {
 	for _, prefix := range reads.partPrefixes {
 		parts, err := readRange(ctx, q, scanRowsStatement, rowkey.GetPrefixRange(prefix), model.MaxPartNumber)
 		if err != nil {

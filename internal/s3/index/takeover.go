@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -40,7 +41,7 @@ func (w *writer) takeOverIndex(ctx context.Context) error {
 	if w.state.hasPendingBatch() {
 		newMarkerCount-- // That batch appends one.
 	}
-	header := w.state.buildHeader(journal.KindMarker, position{Epoch: w.state.Epoch, Sequence: w.state.getLastSequence()})
+	header := w.state.buildHeader(journal.KindMarker, format.Position{Epoch: w.state.Epoch, Sequence: w.state.getLastSequence()})
 	next, err := w.uploadMarkerSet(ctx, header, newMarkerCount)
 	if err != nil {
 		return err

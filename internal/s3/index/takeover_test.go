@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -105,7 +106,7 @@ func TestBatchFailsIfATakeoverPrecedesItsDeletion(t *testing.T) {
 		requireSuccess(t, err)
 		_, err = w.claimLease(t.Context(), current.lease)
 		requireSuccess(t, err)
-		w.queue.pushBack(encodeValue(&submission{Request: model.Request{Barrier: &model.Barrier{}}}))
+		w.queue.pushBack(format.EncodeValue(&format.Submission{Request: model.Request{Barrier: &model.Barrier{}}}))
 		requireError(t, w.commitNextBatch(t.Context()), ErrStaleDatabase)
 	})
 }

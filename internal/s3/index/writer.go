@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -170,7 +171,7 @@ func updateLease(ctx context.Context, q sqldb.Querier, statement string, argumen
 	if !isUpdated {
 		return head{}, errFenced
 	}
-	err = decodeStoredValue("s3_head", encoded, &updated.headState)
+	err = format.DecodeStoredValue("s3_head", encoded, &updated.headState)
 	return updated, err
 }
 
