@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -52,7 +53,7 @@ func (d counterDeltas) addRow(countedRow format.Row, sign int64) error {
 	if err != nil {
 		return err
 	}
-	for _, videoID := range listVideoIDs(extents) {
+	for _, videoID := range evaluator.ListVideoIDs(extents) {
 		d.referenceCounts[videoID] += sign
 	}
 	bucketID := rowkey.GetBucketID(countedRow.Key)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -24,17 +25,17 @@ const (
 func limitSubmissions(
 	ctx context.Context, q sqldb.Querier, submissions []format.Submission, findBucketID func(name string) int64,
 ) ([]format.Submission, error) {
-	readSets := make([]readSet, len(submissions))
+	readSets := make([]evaluator.ReadSet, len(submissions))
 	var objectKeys []any
 	uploadCount := 0
 	for submissionIndex, submitted := range submissions {
 		reads := &readSets[submissionIndex]
-		reads.addRequest(submitted.Request, findBucketID)
-		reads.rowKeys = slices.DeleteFunc(reads.rowKeys, func(rowKey string) bool { return rowkey.GetKind(rowKey) != rowkey.KindObject })
-		for _, rowKey := range reads.rowKeys {
+		reads.AddRequest(submitted.Request, findBucketID)
+		reads.RowKeys = slices.DeleteFunc(reads.RowKeys, func(rowKey string) bool { return rowkey.GetKind(rowKey) != rowkey.KindObject })
+		for _, rowKey := range reads.RowKeys {
 			objectKeys = append(objectKeys, []byte(rowKey))
 		}
-		uploadCount += len(reads.partPrefixes)
+		uploadCount += len(reads.PartPrefixes)
 	}
 	if len(objectKeys)+uploadCount <= maxUnmeasuredCount {
 		return submissions, nil
@@ -46,7 +47,7 @@ func limitSubmissions(
 	var totalBytes int64
 	for submissionIndex, reads := range readSets {
 		deletion := submissions[submissionIndex].Request.DeleteObjects
-		for keyIndex, rowKey := range reads.rowKeys {
+		for keyIndex, rowKey := range reads.RowKeys {
 			if totalBytes >= maxLoadedBytes && deletion != nil {
 				deletion.Objects = deletion.Objects[:keyIndex]
 				break
@@ -54,7 +55,7 @@ func limitSubmissions(
 			totalBytes += sizesByKey[rowKey]
 			delete(sizesByKey, rowKey)
 		}
-		for _, prefix := range reads.partPrefixes {
+		for _, prefix := range reads.PartPrefixes {
 			sizeBytes, err := measureParts(ctx, q, rowkey.GetPrefixRange(prefix))
 			if err != nil {
 				return nil, err

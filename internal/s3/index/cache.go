@@ -99,7 +99,7 @@ func (c *rowCache) addObject(objectRow format.Row, object *model.Object, version
 	}
 }
 
-// getAcknowledgementTime returns when no gateway can serve a state of rowKeys from before c.applied.
+// getAcknowledgementTime returns when no gateway can serve a state of RowKeys from before c.applied.
 // It covers earlier batches too, because a response also reveals those: a PUT after a DELETE, or a retry.
 func (c *rowCache) getAcknowledgementTime(rowKeys []string) time.Time {
 	latest := c.resetAt

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -202,7 +203,7 @@ func (c *consistencyCheck) checkExtents(ctx context.Context, rows []format.Row) 
 		if err != nil {
 			return err
 		}
-		for _, videoID := range listVideoIDs(extents) {
+		for _, videoID := range evaluator.ListVideoIDs(extents) {
 			videoIDs = append(videoIDs, videoID)
 			rowKeys = append(rowKeys, scannedRow.Key)
 		}
@@ -235,7 +236,7 @@ func (c *consistencyCheck) checkExtent(ctx context.Context, rowKey, videoID stri
 		return err
 	}
 	extents, err := format.DecodeExtents(currentRow)
-	if err != nil || !slices.Contains(listVideoIDs(extents), videoID) {
+	if err != nil || !slices.Contains(evaluator.ListVideoIDs(extents), videoID) {
 		return err
 	}
 	extent := describeExtent(rowKey, videoID)

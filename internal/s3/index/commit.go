@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -139,15 +140,15 @@ func (w *writer) prepareBatch(ctx context.Context, queue *requestQueue) (pending
 		if err != nil {
 			return headState{}, err
 		}
-		stored.usedOrphanIDs, err = findUsedOrphans(ctx, q, w.state, submissions)
+		stored.UsedOrphanIDs, err = findUsedOrphans(ctx, q, w.state, submissions)
 		if err != nil {
 			return headState{}, err
 		}
-		previousRows = stored.rows
+		previousRows = stored.Rows
 		var batchID journal.BatchID
 		rand.Read(batchID[:])
 		nextState := w.state.beginBatch(batchID, submissions, time.Now())
-		pending, err = evaluateBatch(stored, submissions, nextState)
+		pending, err = evaluator.EvaluateBatch(stored, submissions, nextState.getEvaluationParameters())
 		if err != nil {
 			return headState{}, err
 		}

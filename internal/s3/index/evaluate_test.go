@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
@@ -60,24 +61,24 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), videos: indextest.NewStore(), uploadNames: []model.UploadName{{}}}
 	var state headState
-	var whole snapshot
+	var whole evaluator.Snapshot
 	var submittedVideoIDs []string
 	for range 150 {
 		submissions := make([]format.Submission, 1+generator.IntN(16))
 		for submissionIndex := range submissions {
 			request := generator.drawRequest()
 			submissions[submissionIndex] = format.Submission{Deadline: time.Now().Add(time.Hour), Request: request}
-			submittedVideoIDs = append(submittedVideoIDs, listNewVideoIDs(request)...)
+			submittedVideoIDs = append(submittedVideoIDs, evaluator.ListNewVideoIDs(request)...)
 		}
 		state = state.beginBatch([16]byte{1}, submissions, time.Now())
 		stored, err := loadSnapshot(ctx, database, submissions)
 		requireSuccess(t, err)
-		actual, err := evaluateBatch(stored, submissions, state)
+		actual, err := evaluator.EvaluateBatch(stored, submissions, state.getEvaluationParameters())
 		requireSuccess(t, err)
-		expected, err := evaluateBatch(whole, submissions, state)
+		expected, err := evaluator.EvaluateBatch(whole, submissions, state.getEvaluationParameters())
 		requireSuccess(t, err)
 		requireEqual(t, "batch", actual, expected)
-		requireSuccess(t, applyChanges(ctx, database, actual.Changes, stored.rows))
+		requireSuccess(t, applyChanges(ctx, database, actual.Changes, stored.Rows))
 		state = state.finishBatch("")
 
 		generator.lastSequence = state.Applied.Sequence
@@ -94,19 +95,19 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 }
 
 // recountRows checks the counters of database, and returns a snapshot of all its rows.
-func recountRows(t *testing.T, database sqldb.Database) snapshot {
+func recountRows(t *testing.T, database sqldb.Database) evaluator.Snapshot {
 	rows, err := readRange(t.Context(), database, scanRowsStatement, rowkey.AllRows, 1<<20)
 	requireSuccess(t, err)
 	expectedCounters, err := computeCounterDeltas(format.ChangeSet{Rows: rows}, nil)
 	requireSuccess(t, err)
 	actualCounters := readCounters(t, database)
 	requireEqual(t, "counters", actualCounters, expectedCounters)
-	whole := snapshot{rows: map[string]format.Row{}, objectCounts: map[int64]int64{}}
+	whole := evaluator.Snapshot{Rows: map[string]format.Row{}, ObjectCounts: map[int64]int64{}}
 	for _, storedRow := range rows {
-		whole.rows[storedRow.Key] = storedRow
+		whole.Rows[storedRow.Key] = storedRow
 	}
 	for bucketID, usage := range expectedCounters.usages {
-		whole.objectCounts[bucketID] = usage.ObjectCount
+		whole.ObjectCounts[bucketID] = usage.ObjectCount
 	}
 	return whole
 }
@@ -115,7 +116,7 @@ func TestLateRequestIsRefused(t *testing.T) {
 	object := uploadObject(indextest.NewStore(), "text")
 	now := time.Now()
 	submissions := []format.Submission{{Deadline: now, Request: model.Request{PutObject: &model.PutObject{Object: object}}}}
-	evaluated, err := evaluateBatch(snapshot{}, submissions, headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second)))
+	evaluated, err := evaluator.EvaluateBatch(evaluator.Snapshot{}, submissions, headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second)).getEvaluationParameters())
 	requireSuccess(t, err)
 	requireEqual(t, "refusal", evaluated.Outcome.Responses[0].Refusal, model.ErrDeadlinePassed)
 	requireEqual(t, "unusedVideoIDs", evaluated.Changes.UnusedVideoIDs, []string{object.Extents[0].VideoID})

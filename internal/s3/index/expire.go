@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,14 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
 const (
-	defaultAbortUploadDays = 7
-	completedUploadDays    = 1
 	// expiryPagePeriod paces the scans at 50,000 rows a second.
 	expiryPagePeriod = 20 * time.Millisecond
 )
@@ -35,36 +33,12 @@ func (c calendar) getAgeDays(createdAt time.Time) int {
 	return int(c.getMidnight().Sub(createdAt) / c.dayDuration)
 }
 
-// findRuleDays returns the least positive day count of the enabled rules that match key, or 0.
-func findRuleDays(rules []model.LifecycleRule, key string, getDays func(model.LifecycleRule) int) (minDays int) {
-	for _, rule := range rules {
-		days := getDays(rule)
-		if days > 0 && !rule.IsDisabled && strings.HasPrefix(key, rule.Prefix) && (minDays == 0 || days < minDays) {
-			minDays = days
-		}
-	}
-	return minDays
-}
-
-func isObjectExpired(bucket *model.Bucket, key string, ageDays int) bool {
-	days := findRuleDays(bucket.Lifecycle, key, func(rule model.LifecycleRule) int { return rule.ExpirationDays })
-	return days > 0 && ageDays >= days
-}
-
 // getUploadAgeDays counts from the completion, if there is one.
 func (c calendar) getUploadAgeDays(upload model.Upload) int {
 	if upload.Completion != nil {
 		return c.getAgeDays(upload.Completion.Summary.ModifiedAt)
 	}
 	return c.getAgeDays(upload.CreatedAt)
-}
-
-func isUploadExpired(bucket *model.Bucket, upload model.Upload, ageDays int) bool {
-	if upload.Completion != nil {
-		return ageDays >= completedUploadDays
-	}
-	days := findRuleDays(bucket.Lifecycle, upload.Key, func(rule model.LifecycleRule) int { return rule.AbortUploadDays })
-	return ageDays >= cmp.Or(days, defaultAbortUploadDays)
 }
 
 // listExpiringPrefixes returns disjoint prefixes that cover every key that a rule can expire.
@@ -135,7 +109,7 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []format
 			return err
 		}
 		key, ageDays := objectRow.Key[rowkey.BucketPrefixBytes:], today.getAgeDays(summary.ModifiedAt)
-		if isObjectExpired(bucket, key, ageDays) {
+		if evaluator.IsObjectExpired(bucket, key, ageDays) {
 			request.Objects = append(request.Objects, model.Deletion{Key: key, Condition: model.Condition{IfVersion: summary.Version}, ExpiryAgeDays: ageDays})
 		}
 	}
@@ -168,7 +142,7 @@ func (x *Index) expireUploads(ctx context.Context, today calendar, rows []format
 			IsCompleted: upload.Completion != nil, AgeDays: today.getUploadAgeDays(upload),
 		}
 		if bucket := current.bucketsByID[request.BucketID]; bucket != nil {
-			if !isUploadExpired(bucket, upload, request.AgeDays) {
+			if !evaluator.IsUploadExpired(bucket, upload, request.AgeDays) {
 				continue
 			}
 			request.Bucket = bucket.Name

@@ -2,7 +2,7 @@
 // journals every change into the store before any read can see it.
 //
 // One process at a time is the writer. It evaluates the requests of all processes in batches
-// (evaluate.go), and commits each batch as protocol.go describes. Every process polls the database for
+// (package evaluator), and commits each batch as protocol.go describes. Every process polls the database for
 // the outcomes, which answer its requests and invalidate its cache (cache.go).
 package index
 

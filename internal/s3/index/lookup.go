@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -50,7 +51,7 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Obje
 	if !objectRow.IsPresent() {
 		return nil, model.ErrNoSuchKey
 	}
-	object, err = decodeObject(objectRow)
+	object, err = evaluator.DecodeObject(objectRow)
 	if err != nil {
 		return nil, err
 	}

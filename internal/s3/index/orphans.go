@@ -21,8 +21,6 @@ const (
 	maxReleasedOrphanCount = 10_000
 	// maxNodeTimeLag covers the rounding and the transfer of Store.GetNodeTime.
 	maxNodeTimeLag = 2 * time.Second
-
-	errOrphanInUse model.Refusal = "the database uses a video that fsck took for an orphan"
 )
 
 // commitOrphanCutoff makes the absence of a row final for every extent before c.orphanCutoff.
@@ -129,14 +127,4 @@ func findUsedOrphans(ctx context.Context, q sqldb.Querier, state headState, subm
 		usedIDs[videoID] = usedIDs[videoID] || journalIDs[videoID] || state.hasMarker(videoID) || state.hasTiebreaker(videoID)
 	}
 	return usedIDs, err
-}
-
-// releaseOrphans hands the orphans of barrier to collection. beginBatch has raised the cutoff, so no request of this
-// or a later batch can reference one.
-func (e *evaluation) releaseOrphans(barrier *model.Barrier) error {
-	if slices.ContainsFunc(barrier.OrphanIDs, func(videoID string) bool { return e.snapshot.usedOrphanIDs[videoID] }) {
-		return errOrphanInUse
-	}
-	e.newVideoIDs = append(e.newVideoIDs, barrier.OrphanIDs...)
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
@@ -63,6 +64,11 @@ func (s headState) beginBatch(batchID journal.BatchID, submissions []format.Subm
 	return s
 }
 
+// getEvaluationParameters needs a result of beginBatch.
+func (s headState) getEvaluationParameters() evaluator.Parameters {
+	return evaluator.Parameters{Position: s.Pending, OrphanCutoffMillis: s.OrphanCutoffMillis, ServerID: s.OwnerID}
+}
+
 // recordEvaluation returns the state after step 1, given the batch that evaluated a prefix of submissions.
 func (s headState) recordEvaluation(evaluated format.Batch, submissions []format.Submission) headState {
 	hasChange := len(evaluated.Changes.Rows) > 0
@@ -80,7 +86,10 @@ func (s headState) recordEvaluation(evaluated format.Batch, submissions []format
 }
 
 func (s headState) buildSegmentState() *format.SegmentState {
-	return &format.SegmentState{Lineage: s.Lineage, CollectionPausedUntilMillis: s.CollectionPausedUntilMillis, NextMarkerID: s.MarkerIDs[0], OwnerMarkerID: s.OwnerMarkerIDs[0]}
+	return &format.SegmentState{
+		Lineage: s.Lineage, CollectionPausedUntilMillis: s.CollectionPausedUntilMillis,
+		NextMarkerID: s.MarkerIDs[0], OwnerMarkerID: s.OwnerMarkerIDs[0],
+	}
 }
 
 // finishBatch returns the state after step 3.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -51,7 +52,7 @@ func (q *requestQueue) popBatch() [][]byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
-	for sizeBytes := 0; count < min(len(q.submissions), maxBatchRequestCount) && sizeBytes < maxDequeueBytes; count++ {
+	for sizeBytes := 0; count < min(len(q.submissions), evaluator.MaxBatchRequestCount) && sizeBytes < maxDequeueBytes; count++ {
 		sizeBytes += len(q.submissions[count])
 	}
 	encoded := slices.Clone(q.submissions[:count])
@@ -80,7 +81,7 @@ func (q *requestQueue) receiveSubmissions(ctx context.Context, database sqldb.Qu
 	}
 	const statement = "DELETE FROM s3_requests WHERE forwarded_at IN (" + selectOldest + ") RETURNING submissions"
 	var received [][]byte
-	err = database.Query(ctx, statement, []any{maxBatchRequestCount}, func(scan sqldb.ScanFunc) error {
+	err = database.Query(ctx, statement, []any{evaluator.MaxBatchRequestCount}, func(scan sqldb.ScanFunc) error {
 		var stored []byte
 		if err := scan(&stored); err != nil {
 			return err

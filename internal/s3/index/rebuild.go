@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -189,7 +190,7 @@ func mergeChanges(segments []format.ChangeSet) (merged format.ChangeSet, err err
 			if err != nil {
 				return format.ChangeSet{}, err
 			}
-			merged.UnusedVideoIDs = append(merged.UnusedVideoIDs, listVideoIDs(replacedExtents)...)
+			merged.UnusedVideoIDs = append(merged.UnusedVideoIDs, evaluator.ListVideoIDs(replacedExtents)...)
 			rows[changedRow.Key] = changedRow
 		}
 	}
@@ -228,7 +229,7 @@ func (p *rebuildPlan) countMissingExtents(ctx context.Context, q sqldb.Querier) 
 			if err != nil {
 				return err
 			}
-			for _, videoID := range listVideoIDs(extents) {
+			for _, videoID := range evaluator.ListVideoIDs(extents) {
 				isStored, err := p.hasExtent(ctx, p.extents, videoID)
 				if err != nil {
 					return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
@@ -183,7 +184,7 @@ func testWriterDecidesOrphans(_ testing.TB, f *fixture) {
 		f.requireText("key", "text").Extents[0].VideoID, f.listJournalVideos(journal.KindSegment)[0].ID,
 		current.OwnerMarkerIDs[0], current.TiebreakerIDs[0][0],
 	} {
-		f.submitRequest(model.Request{Barrier: &model.Barrier{OrphanIDs: []string{videoID}}}, errOrphanInUse)
+		f.submitRequest(model.Request{Barrier: &model.Barrier{OrphanIDs: []string{videoID}}}, evaluator.ErrOrphanInUse)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -64,7 +65,7 @@ func (s *simulation) recordHead(server *databaseServer, current head) {
 	requireSuccess(s.t, err)
 	state := appliedState{current.Applied.BatchID, map[string]model.Object{}}
 	for _, objectRow := range rows {
-		object, err := decodeObject(objectRow)
+		object, err := evaluator.DecodeObject(objectRow)
 		requireSuccess(s.t, err)
 		state.objects[objectRow.Key[rowkey.BucketPrefixBytes:]] = *object
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -94,7 +95,7 @@ func (b *batchTree) observeUpload(video []byte) {
 		key := changedRow.Key[rowkey.BucketPrefixBytes:]
 		delete(node.objects, key)
 		if changedRow.IsPresent() {
-			object, err := decodeObject(changedRow)
+			object, err := evaluator.DecodeObject(changedRow)
 			requireSuccess(b.t, err)
 			node.objects[key] = *object
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 )
@@ -48,7 +49,7 @@ func (x *Index) submitOnce(ctx context.Context, request model.Request) (model.Re
 	if err := x.CheckHealth(ctx); err != nil {
 		// No writer will see these videos. fsck finds those whose deletion fails.
 		if !x.IsCollectionPaused() {
-			_, _ = x.deleteVideos(ctx, listNewVideoIDs(request))
+			_, _ = x.deleteVideos(ctx, evaluator.ListNewVideoIDs(request))
 		}
 		return model.Result{}, err
 	}
@@ -93,9 +94,9 @@ func (x *Index) getAcknowledgementDelay(request model.Request) time.Duration {
 	if x.gatewayLock != nil {
 		return 0 // The only cache is this one, and the poll that delivered the response has updated it.
 	}
-	var reads readSet
-	reads.addRequest(request, x.validation.Load().findBucketID)
+	var reads evaluator.ReadSet
+	reads.AddRequest(request, x.validation.Load().findBucketID)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return time.Until(x.cache.getAcknowledgementTime(reads.rowKeys))
+	return time.Until(x.cache.getAcknowledgementTime(reads.RowKeys))
 }

@@ -6,31 +6,32 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// loadSnapshot reads everything that evaluateBatch needs for submissions.
-func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []format.Submission) (snapshot, error) {
-	stored := snapshot{rows: map[string]format.Row{}, objectCounts: map[int64]int64{}}
+// loadSnapshot reads everything that EvaluateBatch needs for submissions.
+func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []format.Submission) (evaluator.Snapshot, error) {
+	stored := evaluator.Snapshot{Rows: map[string]format.Row{}, ObjectCounts: map[int64]int64{}}
 	bucketIDs := map[string]int64{}
-	collectReads := func() (reads readSet) {
+	collectReads := func() (reads evaluator.ReadSet) {
 		for _, submitted := range submissions {
-			reads.addRequest(submitted.Request, func(name string) int64 { return bucketIDs[name] })
+			reads.AddRequest(submitted.Request, func(name string) int64 { return bucketIDs[name] })
 		}
 		return reads
 	}
 	// The first pass yields the IDs of the buckets, which the keys of the second pass contain.
-	if err := loadRows(ctx, q, collectReads().rowKeys, stored.rows); err != nil {
-		return snapshot{}, err
+	if err := loadRows(ctx, q, collectReads().RowKeys, stored.Rows); err != nil {
+		return evaluator.Snapshot{}, err
 	}
-	for rowKey, storedRow := range stored.rows {
+	for rowKey, storedRow := range stored.Rows {
 		if rowkey.GetKind(rowKey) == rowkey.KindBucket && storedRow.IsPresent() {
 			var bucket model.Bucket
 			if err := format.DecodeValue(storedRow.Summary, &bucket); err != nil {
-				return snapshot{}, err
+				return evaluator.Snapshot{}, err
 			}
 			bucketIDs[bucket.Name] = bucket.ID
 		}
@@ -39,16 +40,16 @@ func loadSnapshot(ctx context.Context, q sqldb.Querier, submissions []format.Sub
 		if deletion := submitted.Request.DeleteBucket; deletion != nil {
 			objectCount, err := readVerifiedObjectCount(ctx, q, bucketIDs[deletion.Name])
 			if err != nil {
-				return snapshot{}, err
+				return evaluator.Snapshot{}, err
 			}
-			stored.objectCounts[bucketIDs[deletion.Name]] = objectCount
+			stored.ObjectCounts[bucketIDs[deletion.Name]] = objectCount
 		}
 	}
 	reads := collectReads()
-	if err := loadReadSet(ctx, q, reads, stored.rows); err != nil {
-		return snapshot{}, err
+	if err := loadReadSet(ctx, q, reads, stored.Rows); err != nil {
+		return evaluator.Snapshot{}, err
 	}
-	return stored, verifyReferenceCounts(ctx, q, reads.sourceKeys, stored.rows)
+	return stored, verifyReferenceCounts(ctx, q, reads.SourceKeys, stored.Rows)
 }
 
 // readVerifiedObjectCount keeps a damaged count in s3_usage from allowing the deletion of a bucket that has objects.
@@ -66,7 +67,7 @@ func readVerifiedObjectCount(ctx context.Context, q sqldb.Querier, bucketID int6
 	return usage.ObjectCount, err
 }
 
-// verifyReferenceCounts checks that each extent of the rows of rowKeys has a count. If damage has hidden one, a copy
+// verifyReferenceCounts checks that each extent of the rows of RowKeys has a count. If damage has hidden one, a copy
 // would start a new count, and the deletion of that copy would release a video that its source still needs.
 func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]format.Row) error {
 	var videoIDs []string
@@ -75,7 +76,7 @@ func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []strin
 		if err != nil {
 			return err
 		}
-		videoIDs = append(videoIDs, listVideoIDs(extents)...)
+		videoIDs = append(videoIDs, evaluator.ListVideoIDs(extents)...)
 	}
 	const statement = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
 	countedIDs, err := queryVideoIDs(ctx, q, statement, videoIDs)
@@ -85,8 +86,8 @@ func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []strin
 	return err
 }
 
-func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[string]format.Row) error {
-	for _, prefix := range reads.partPrefixes {
+func loadReadSet(ctx context.Context, q sqldb.Querier, reads evaluator.ReadSet, rows map[string]format.Row) error {
+	for _, prefix := range reads.PartPrefixes {
 		parts, err := readRange(ctx, q, scanRowsStatement, rowkey.GetPrefixRange(prefix), model.MaxPartNumber)
 		if err != nil {
 			return err
@@ -95,7 +96,7 @@ func loadReadSet(ctx context.Context, q sqldb.Querier, reads readSet, rows map[s
 			rows[part.Key] = part
 		}
 	}
-	return loadRows(ctx, q, reads.rowKeys, rows)
+	return loadRows(ctx, q, reads.RowKeys, rows)
 }
 
 func readUsage(ctx context.Context, q sqldb.Querier, bucketID int64) (usage Usage, err error) {

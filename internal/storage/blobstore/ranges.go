@@ -1,14 +1,11 @@
 package blobstore
 
 import (
-	"fmt"
-
-	"maps"
-
-	"slices"
-
 	"bytes"
 	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )

@@ -35,7 +35,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index reads no row from a lagging standby", indexDirectory + "lookup.go",
-			"isCurrent && objectRow.isPresent()", "_ = isCurrent; objectRow.isPresent()",
+			"isCurrent && objectRow.IsPresent()", "_ = isCurrent; objectRow.IsPresent()",
 			"TestSimulatedGatewayFaults",
 		},
 		{
@@ -45,7 +45,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index reads no absence from a standby", indexDirectory + "lookup.go",
-			"isCurrent && objectRow.isPresent()", "isCurrent",
+			"isCurrent && objectRow.IsPresent()", "isCurrent",
 			"TestSimulatedGatewayFaults",
 		},
 		{
@@ -71,7 +71,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index completes the pending batch of the previous writer", indexDirectory + "commit.go",
-			"err := w.completeBatch(ctx, pending, map", "err := w.completeBatch(ctx, batch{Outcome: pending.Outcome}, map",
+			"err := w.completeBatch(ctx, pending, map", "err := w.completeBatch(ctx, format.Batch{Outcome: pending.Outcome}, map",
 			"TestSimulatedDatabaseLosses",
 		},
 		{
@@ -115,7 +115,7 @@ func listIndexGuards() []guard {
 			"TestSQLiteConformance/^Rebuild",
 		},
 		{
-			"the S3 index refuses an extent that fsck may delete", indexDirectory + "evaluate.go",
+			"the S3 index refuses an extent that fsck may delete", indexDirectory + "evaluator/evaluate.go",
 			"slices.ContainsFunc(newVideoIDs, e.isBeforeOrphanCutoff)", "false",
 			"TestSQLiteConformance/Orphans",
 		},
@@ -185,8 +185,8 @@ func listIndexGuards() []guard {
 			"TestSQLiteConformance/UntilNeedsExtents",
 		},
 		{
-			"the S3 index lets the writer decide on each orphan", indexDirectory + "orphans.go",
-			"return errOrphanInUse", "return nil",
+			"the S3 index lets the writer decide on each orphan", indexDirectory + "evaluator/evaluate.go",
+			"return ErrOrphanInUse", "return nil",
 			"TestSQLiteConformance/WriterDecidesOrphans",
 		},
 		{
@@ -211,7 +211,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index journals a pause", indexDirectory + "protocol.go",
-			"&segmentState{s.Lineage, s.CollectionPausedUntilMillis,", "&segmentState{s.Lineage, 0,",
+			"CollectionPausedUntilMillis: s.CollectionPausedUntilMillis,", "",
 			"TestSQLiteConformance/PauseSurvivesRebuild",
 		},
 		{

@@ -59,10 +59,18 @@ func listAllGuards() []guard {
 		listIdentityGuards(), listExchangeGuards(), listResumableGuards(), listRegisterGuards(), listHidingGuards())
 }
 
-// hasOwnTests holds for the packages that the simulation of the data path does not run.
-func (guard guard) hasOwnTests() bool {
-	return strings.HasPrefix(guard.path, storeDirectory) || strings.HasPrefix(guard.path, resumableDirectory) || guard.isInIndex()
+// getTestPackage returns the package that has guard.test. The simulation of the data path does not run
+// the listed packages, whose own tests also check the guards in their subdirectories.
+func (guard guard) getTestPackage() string {
+	for _, directory := range []string{storeDirectory, resumableDirectory, indexDirectory} {
+		if strings.HasPrefix(guard.path, directory) {
+			return "./" + filepath.Clean(directory)
+		}
+	}
+	return simulationPackage
 }
+
+func (guard guard) hasOwnTests() bool { return guard.getTestPackage() != simulationPackage }
 
 // evaluateGuards evaluates the guards whose description contains options.filter in parallel, and prints the table.
 func evaluateGuards(ctx context.Context, options options) error {
@@ -144,10 +152,7 @@ func buildMutants(ctx context.Context, guards []guard, directory string) (execut
 		if err != nil {
 			return nil, err
 		}
-		key := buildKey{testPackage: simulationPackage}
-		if guard.hasOwnTests() {
-			key.testPackage = "./" + filepath.Dir(guard.path)
-		}
+		key := buildKey{testPackage: guard.getTestPackage()}
 		if function == nil {
 			key.onlyGuard = guard.description
 		}

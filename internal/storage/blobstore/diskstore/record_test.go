@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )

@@ -2,7 +2,6 @@ package diskstore
 
 import (
 	"fmt"
-
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"

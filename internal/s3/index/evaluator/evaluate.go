@@ -1,4 +1,6 @@
-package index
+// Package evaluator computes the rows and responses of one batch of the S3 index from its requests, without I/O.
+// The caller loads the rows that ReadSet names into a Snapshot, and passes that to EvaluateBatch.
+package evaluator
 
 import (
 	"errors"
@@ -15,23 +17,23 @@ import (
 )
 
 const (
-	// A batch ends at maxBatchRequestCount, or with the request that takes its rows above maxBatchBytes.
-	maxBatchRequestCount = 1 << 12
+	// A batch ends at MaxBatchRequestCount, or with the request that takes its rows above maxBatchBytes.
+	MaxBatchRequestCount = 1 << 12
 	maxBatchBytes        = 8 << 20
 )
 
-// snapshot has the stored rows of a readSet, and the object counts of its buckets.
-type snapshot struct {
-	rows         map[string]format.Row
-	objectCounts map[int64]int64
-	// usedOrphanIDs are the OrphanIDs of the requests that the database needs.
-	usedOrphanIDs videoIDSet
+// Snapshot has the stored rows of a ReadSet, and the object counts of its buckets.
+type Snapshot struct {
+	Rows         map[string]format.Row
+	ObjectCounts map[int64]int64
+	// UsedOrphanIDs are the OrphanIDs of the requests that the database needs.
+	UsedOrphanIDs map[string]bool
 }
 
 // evaluation applies the requests of one batch to a snapshot, without I/O. An operation returns its
 // Refusal before it writes any row.
 type evaluation struct {
-	snapshot           snapshot
+	snapshot           Snapshot
 	position           format.Position
 	time               time.Time
 	orphanCutoffMillis int64
@@ -40,31 +42,39 @@ type evaluation struct {
 	responses    []format.Response
 	writtenRows  map[string]format.Row
 	writtenBytes int
-	// objectCounts includes the effect of writtenRows.
+	// ObjectCounts includes the effect of writtenRows.
 	objectCounts map[int64]int64
 	// partKeys maps a result of EncodePartPrefix to the parts that are in the snapshot or were written.
 	partKeys    map[string][]string
 	newVideoIDs []string
 }
 
-// evaluateBatch evaluates a prefix of submissions as the batch state.Pending. It has one response for each.
-func evaluateBatch(stored snapshot, submissions []format.Submission, state headState) (format.Batch, error) {
+// Parameters are the fields of the head's state on which a batch depends.
+type Parameters struct {
+	Position           format.Position
+	OrphanCutoffMillis int64
+	// ServerID is the server on which the batch is evaluated.
+	ServerID int64
+}
+
+// EvaluateBatch evaluates a prefix of submissions as the batch at parameters.Position. It has one response for each.
+func EvaluateBatch(stored Snapshot, submissions []format.Submission, parameters Parameters) (format.Batch, error) {
 	e := &evaluation{
 		snapshot:           stored,
-		position:           state.Pending,
-		time:               time.UnixMilli(state.Pending.UnixMillis),
-		orphanCutoffMillis: state.OrphanCutoffMillis,
-		serverID:           state.OwnerID,
+		position:           parameters.Position,
+		time:               time.UnixMilli(parameters.Position.UnixMillis),
+		orphanCutoffMillis: parameters.OrphanCutoffMillis,
+		serverID:           parameters.ServerID,
 		writtenRows:        map[string]format.Row{},
 		objectCounts:       map[int64]int64{},
 		partKeys:           map[string][]string{},
 	}
-	maps.Copy(e.objectCounts, stored.objectCounts)
-	for rowKey := range stored.rows {
+	maps.Copy(e.objectCounts, stored.ObjectCounts)
+	for rowKey := range stored.Rows {
 		e.registerPartKey(rowKey)
 	}
 	for _, submitted := range submissions {
-		if e.writtenBytes > maxBatchBytes || len(e.responses) == maxBatchRequestCount {
+		if e.writtenBytes > maxBatchBytes || len(e.responses) == MaxBatchRequestCount {
 			break
 		}
 		answer := format.Response{SubmissionID: submitted.ID, Result: model.Result{Version: e.position.Sequence, ModifiedAt: e.time}}
@@ -79,7 +89,7 @@ func evaluateBatch(stored snapshot, submissions []format.Submission, state headS
 
 func (e *evaluation) evaluateSubmission(submitted format.Submission, result *model.Result) error {
 	request := submitted.Request
-	newVideoIDs := listNewVideoIDs(request)
+	newVideoIDs := ListNewVideoIDs(request)
 	e.newVideoIDs = append(e.newVideoIDs, newVideoIDs...)
 	switch {
 	case e.time.After(submitted.Deadline):
@@ -139,7 +149,7 @@ func (e *evaluation) readRow(rowKey string) format.Row {
 	if writtenRow, isWritten := e.writtenRows[rowKey]; isWritten {
 		return writtenRow
 	}
-	return e.snapshot.rows[rowKey]
+	return e.snapshot.Rows[rowKey]
 }
 
 // readSummary decodes the Summary of a row into value, or returns absence.
@@ -177,7 +187,7 @@ func (e *evaluation) buildBatch() (format.Batch, error) {
 		writtenRow := e.writtenRows[rowKey]
 		built.Changes.Rows = append(built.Changes.Rows, writtenRow)
 		// Gateways hold every configuration row, so they also know which ones are absent.
-		if rowkey.ConfigurationRows.Contains(rowKey) || rowkey.GetKind(rowKey) == rowkey.KindObject && e.snapshot.rows[rowKey].IsPresent() {
+		if rowkey.ConfigurationRows.Contains(rowKey) || rowkey.GetKind(rowKey) == rowkey.KindObject && e.snapshot.Rows[rowKey].IsPresent() {
 			built.Outcome.InvalidatedKeys = append(built.Outcome.InvalidatedKeys, rowKey)
 		}
 		extents, err := format.DecodeExtents(writtenRow)
@@ -190,4 +200,17 @@ func (e *evaluation) buildBatch() (format.Batch, error) {
 	}
 	built.Changes.UnusedVideoIDs = slices.DeleteFunc(e.newVideoIDs, func(id string) bool { return usedVideoIDs[id] })
 	return built, nil
+}
+
+// ErrOrphanInUse refuses a Barrier with an orphan that is in Snapshot.UsedOrphanIDs.
+const ErrOrphanInUse model.Refusal = "the database uses a video that fsck took for an orphan"
+
+// releaseOrphans hands the orphans of barrier to collection. The writer has raised the cutoff, so no request of this
+// or a later batch can reference one.
+func (e *evaluation) releaseOrphans(barrier *model.Barrier) error {
+	if slices.ContainsFunc(barrier.OrphanIDs, func(videoID string) bool { return e.snapshot.UsedOrphanIDs[videoID] }) {
+		return ErrOrphanInUse
+	}
+	e.newVideoIDs = append(e.newVideoIDs, barrier.OrphanIDs...)
+	return nil
 }

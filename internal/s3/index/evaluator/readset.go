@@ -1,31 +1,31 @@
-package index
+package evaluator
 
 import (
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
-// readSet names the rows on which the evaluation of requests depends.
-type readSet struct {
-	rowKeys []string
-	// partPrefixes select all parts of an upload.
-	partPrefixes []string
-	// sourceKeys are those of rowKeys whose extents a copy references again.
-	sourceKeys []string
+// ReadSet names the rows on which the evaluation of requests depends.
+type ReadSet struct {
+	RowKeys []string
+	// PartPrefixes select all parts of an upload.
+	PartPrefixes []string
+	// SourceKeys are those of RowKeys whose extents a copy references again.
+	SourceKeys []string
 }
 
-// addRequest adds the rows of request. The rows within a bucket are added only if findBucketID returns
+// AddRequest adds the rows of request. The rows within a bucket are added only if findBucketID returns
 // its ID, which is never 0.
-func (s *readSet) addRequest(request model.Request, findBucketID func(name string) int64) {
+func (s *ReadSet) AddRequest(request model.Request, findBucketID func(name string) int64) {
 	addBucket := func(name string) int64 {
-		s.rowKeys = append(s.rowKeys, rowkey.KindBucket+name)
+		s.RowKeys = append(s.RowKeys, rowkey.KindBucket+name)
 		return findBucketID(name)
 	}
 	for name := range request.Authorization.BucketIDs {
 		addBucket(name)
 	}
 	if id := request.Authorization.AccessKeyID; id != "" {
-		s.rowKeys = append(s.rowKeys, rowkey.KindAccessKey+id)
+		s.RowKeys = append(s.RowKeys, rowkey.KindAccessKey+id)
 	}
 	switch {
 	case request.PutObject != nil:
@@ -33,7 +33,7 @@ func (s *readSet) addRequest(request model.Request, findBucketID func(name strin
 		if source := request.PutObject.Source; source != nil {
 			bucketID := addBucket(source.Bucket)
 			s.addObject(bucketID, source.Key)
-			s.sourceKeys = append(s.sourceKeys, rowkey.EncodeObjectKey(bucketID, source.Key))
+			s.SourceKeys = append(s.SourceKeys, rowkey.EncodeObjectKey(bucketID, source.Key))
 		}
 	case request.DeleteObjects != nil:
 		bucketID := addBucket(request.DeleteObjects.Bucket)
@@ -45,7 +45,7 @@ func (s *readSet) addRequest(request model.Request, findBucketID func(name strin
 	case request.PutPart != nil:
 		put := request.PutPart
 		if bucketID := addBucket(put.Bucket); bucketID != 0 {
-			s.rowKeys = append(s.rowKeys,
+			s.RowKeys = append(s.RowKeys,
 				rowkey.EncodeUploadKey(bucketID, put.Key, put.UploadID),
 				rowkey.EncodePartKey(bucketID, put.UploadID, put.Part.Number))
 		}
@@ -67,39 +67,40 @@ func (s *readSet) addRequest(request model.Request, findBucketID func(name strin
 	case request.DeleteBucket != nil:
 		addBucket(request.DeleteBucket.Name)
 	case request.CreateAccessKey != nil:
-		s.rowKeys = append(s.rowKeys, rowkey.KindAccessKey+request.CreateAccessKey.AccessKey.ID)
+		s.RowKeys = append(s.RowKeys, rowkey.KindAccessKey+request.CreateAccessKey.AccessKey.ID)
 	case request.DeleteAccessKey != nil:
-		s.rowKeys = append(s.rowKeys, rowkey.KindAccessKey+request.DeleteAccessKey.ID)
+		s.RowKeys = append(s.RowKeys, rowkey.KindAccessKey+request.DeleteAccessKey.ID)
 	}
 }
 
-func (s *readSet) addObject(bucketID int64, key string) {
+func (s *ReadSet) addObject(bucketID int64, key string) {
 	if bucketID != 0 {
-		s.rowKeys = append(s.rowKeys, rowkey.EncodeObjectKey(bucketID, key))
+		s.RowKeys = append(s.RowKeys, rowkey.EncodeObjectKey(bucketID, key))
 	}
 }
 
-func (s *readSet) addUploadWithParts(bucketID int64, key, uploadID string) {
+func (s *ReadSet) addUploadWithParts(bucketID int64, key, uploadID string) {
 	if bucketID != 0 {
 		uploadKey := rowkey.EncodeUploadKey(bucketID, key, uploadID)
-		s.rowKeys = append(s.rowKeys, uploadKey, rowkey.GetCompletionKey(uploadKey))
-		s.partPrefixes = append(s.partPrefixes, rowkey.EncodePartPrefix(bucketID, uploadID))
+		s.RowKeys = append(s.RowKeys, uploadKey, rowkey.GetCompletionKey(uploadKey))
+		s.PartPrefixes = append(s.PartPrefixes, rowkey.EncodePartPrefix(bucketID, uploadID))
 	}
 }
 
-// listNewVideoIDs returns the videos that the gateway uploaded for request.
-func listNewVideoIDs(request model.Request) []string {
+// ListNewVideoIDs returns the videos that the gateway uploaded for request.
+func ListNewVideoIDs(request model.Request) []string {
 	switch {
 	case request.PutObject != nil && request.PutObject.Source == nil:
-		return listVideoIDs(request.PutObject.Object.Extents)
+		return ListVideoIDs(request.PutObject.Object.Extents)
 	case request.PutPart != nil:
-		return listVideoIDs(request.PutPart.Part.Extents)
+		return ListVideoIDs(request.PutPart.Part.Extents)
 	default:
 		return nil
 	}
 }
 
-func listVideoIDs(extents []model.Extent) (videoIDs []string) {
+// ListVideoIDs returns the videos of the extents that are not inline.
+func ListVideoIDs(extents []model.Extent) (videoIDs []string) {
 	for _, extent := range extents {
 		if extent.VideoID != "" {
 			videoIDs = append(videoIDs, extent.VideoID)

@@ -1,4 +1,4 @@
-package index
+package evaluator
 
 import (
 	"errors"
@@ -54,7 +54,7 @@ func (e *evaluation) readCopySource(source *model.CopySource) (*model.Object, er
 	if !sourceRow.IsPresent() {
 		return nil, model.ErrSourceChanged
 	}
-	object, err := decodeObject(sourceRow)
+	object, err := DecodeObject(sourceRow)
 	if err == nil && source.Version != 0 && object.Version != source.Version {
 		return nil, model.ErrSourceChanged
 	}
@@ -85,7 +85,7 @@ func (e *evaluation) deleteObjects(request *model.DeleteObjects, result *model.R
 	for keyIndex, deletion := range request.Objects {
 		rowKey := rowkey.EncodeObjectKey(bucket.ID, deletion.Key)
 		err := e.checkCondition(rowKey, deletion.Condition)
-		if err == nil && deletion.ExpiryAgeDays != 0 && !isObjectExpired(&bucket, deletion.Key, deletion.ExpiryAgeDays) {
+		if err == nil && deletion.ExpiryAgeDays != 0 && !IsObjectExpired(&bucket, deletion.Key, deletion.ExpiryAgeDays) {
 			err = model.ErrPreconditionFailed
 		}
 		if err != nil && !errors.As(err, &result.KeyRefusals[keyIndex]) {
@@ -122,7 +122,8 @@ func areETagsEqual(left, right string) bool {
 	return strings.Trim(left, `"`) == strings.Trim(right, `"`)
 }
 
-func decodeObject(objectRow format.Row) (*model.Object, error) {
+// DecodeObject decodes the summary and the content of an object's row.
+func DecodeObject(objectRow format.Row) (*model.Object, error) {
 	object := &model.Object{}
 	err := errors.Join(format.DecodeValue(objectRow.Summary, &object.Summary), format.DecodeValue(objectRow.Content, &object.Content))
 	return object, err

@@ -1,4 +1,4 @@
-package index
+package evaluator
 
 import (
 	"errors"
@@ -120,7 +120,7 @@ func (e *evaluation) expireUpload(request *model.ExpireUpload) error {
 	if err != nil && !errors.Is(err, model.ErrNoSuchBucket) {
 		return err
 	}
-	if bucket.ID == request.BucketID && !isUploadExpired(&bucket, upload, request.AgeDays) {
+	if bucket.ID == request.BucketID && !IsUploadExpired(&bucket, upload, request.AgeDays) {
 		return model.ErrPreconditionFailed
 	}
 	e.deleteParts(request.BucketID, request.UploadID)
