@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -77,7 +78,7 @@ func TestFailoverAwaitsPendingBatch(t *testing.T) {
 		var restart sync.WaitGroup
 		defer restart.Wait()
 		restart.Go(func() {
-			time.Sleep(leaseDuration)
+			time.Sleep(election.LeaseDuration)
 			f.openProcess(f.options)
 		})
 		time.Sleep(cacheValidity)
@@ -293,7 +294,7 @@ func TestFailoverDuringCollectionKeepsReferenceCounts(t *testing.T) {
 		collector.store = deletionHookStore{f.videos, func() { restoreTables(t, f.database, backup) }}
 		_, err := collector.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay), skipFence)
 		requireError(t, err, errChangedDatabase)
-		time.Sleep(leaseDuration)
+		time.Sleep(election.LeaseDuration)
 		f.requireEqualRebuild()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -28,7 +29,7 @@ type head struct {
 	databaseID int64
 	// serverID is that of the server from which the row was read.
 	serverID int64
-	lease    lease
+	lease    election.Lease
 	// isStale is set once a gateway has found that the database lacks a batch of the journal.
 	isStale bool
 	// schema1PausedUntilMillis is a pause of schema 1, which the first takeover moves to headState.
@@ -66,8 +67,8 @@ func readHead(ctx context.Context, q sqldb.Querier) (head, error) {
 		expired_at, ` + sqldb.ServerID + " FROM s3_head"
 	var h head
 	var state []byte
-	isFound, err := sqldb.QueryRow(ctx, q, statement, nil, &state, &h.databaseID, &h.lease.writerID,
-		&h.lease.renewalCount, &h.isStale, &h.schema1PausedUntilMillis, &h.expiredAtMillis, &h.serverID)
+	isFound, err := sqldb.QueryRow(ctx, q, statement, nil, &state, &h.databaseID, &h.lease.WriterID,
+		&h.lease.RenewalCount, &h.isStale, &h.schema1PausedUntilMillis, &h.expiredAtMillis, &h.serverID)
 	if err != nil {
 		return head{}, err
 	}

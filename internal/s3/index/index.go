@@ -24,6 +24,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -116,7 +117,7 @@ type Index struct {
 	// mutex guards the remaining fields. Only pollHead changes head and election.
 	mutex    sync.Mutex
 	head     head
-	election election
+	election election.State
 	cache    *rowCache
 	waiters  map[uint64]chan<- format.Response
 }
@@ -160,7 +161,7 @@ func newIndex(opened storage, options Options) *Index {
 		pollTrigger:   wait.NewTrigger(),
 		writerStopped: make(chan struct{}),
 		primaryLosses: wait.NewTrigger(),
-		election:      election{processID: generateID()},
+		election:      election.State{ProcessID: generateID()},
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 		waiters:       map[uint64]chan<- format.Response{},
 	}

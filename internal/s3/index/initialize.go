@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -29,7 +30,7 @@ func Initialize(ctx context.Context, options Options) error {
 	}
 	x := newIndex(opened, Options{Logger: options.Logger})
 	w := newWriter(x)
-	if isElected, err := w.claimLease(ctx, lease{}); err != nil || !isElected {
+	if isElected, err := w.claimLease(ctx, election.Lease{}); err != nil || !isElected {
 		return err
 	}
 	// This takes over, and starts the journal with an empty batch.

@@ -23,7 +23,7 @@ func (x *Index) startTask(ctx context.Context, name string, period time.Duration
 	reportFailure := x.newFailureReporter(ctx, name)
 	x.goroutines.Go(func() {
 		for delay := min(period, time.Minute); wait.Sleep(ctx, delay); delay = period {
-			if !x.getElection().hasOtherWriter() {
+			if !x.getElection().HasOtherWriter() {
 				reportFailure(task(ctx))
 			}
 		}
@@ -39,7 +39,7 @@ func (x *Index) runLongTask(ctx context.Context, task func(context.Context) erro
 	defer cancel(nil)
 	x.goroutines.Go(func() {
 		for wait.Sleep(ctx, time.Second) {
-			if x.getElection().hasOtherWriter() {
+			if x.getElection().HasOtherWriter() {
 				cancel(errFenced)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -138,7 +139,7 @@ func (x *Index) pollHead(ctx context.Context) error {
 		return err
 	}
 	x.mutex.Lock()
-	x.election.observeLease(current.lease, roundTrip, time.Now())
+	x.election.ObserveLease(current.lease, roundTrip, time.Now())
 	x.mutex.Unlock()
 
 	if err := x.requireReadLease(ctx, current, startedAt); err != nil {
@@ -200,7 +201,7 @@ func (x *Index) getHead() head {
 	return x.head
 }
 
-func (x *Index) getElection() *election {
+func (x *Index) getElection() *election.State {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return new(x.election)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
@@ -45,7 +46,7 @@ func TestIdleWriterRepeatsLostCommit(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		restoreTables(t, f.database, f.putWithBackup("key", "text"))
-		time.Sleep(leaseDuration)
+		time.Sleep(election.LeaseDuration)
 		f.requireText("key", "text")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -45,7 +46,7 @@ func TestLongTransactionSurvivesAPause(t *testing.T) {
 	requireSuccess(t, err)
 	defer database.Close()
 	requireSuccess(t, sqldb.RunLongTransaction(t.Context(), database, func(sqldb.Querier) error {
-		time.Sleep(leaseDuration + time.Second)
+		time.Sleep(election.LeaseDuration + time.Second)
 		return nil
 	}))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -17,7 +18,7 @@ const (
 	// A change of the lease is stalled after stallTimeout. A claim lasts longer, for readTimeout.
 	stallTimeout = 4 * time.Second
 	// stallValidity outlasts the time between two stalled claims.
-	stallValidity = leaseDuration + 2*readTimeout
+	stallValidity = election.LeaseDuration + 2*readTimeout
 )
 
 var errStalledCommits = errors.New("the primary database ends no commit: it may lack a synchronous standby")
@@ -59,7 +60,7 @@ func (x *Index) CheckReadiness(ctx context.Context) error {
 	}
 	stall := x.lastStall.Load()
 	hasOwnStall := stall != nil && stall.serverID == x.validation.Load().version.serverID && time.Since(stall.observedAt) < stallValidity
-	if hasOwnStall || x.getElection().hasOnlyCanceledClaims() {
+	if hasOwnStall || x.getElection().HasOnlyCanceledClaims() {
 		return wrapUnavailable(errStalledCommits)
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 )
 
 func TestLeasesThatAreNeverRenewedFailReadiness(t *testing.T) {
@@ -17,12 +19,12 @@ func TestLeasesThatAreNeverRenewedFailReadiness(t *testing.T) {
 			isStalled bool
 		}{
 			{0, false},
-			{leaseDuration, false}, // The writer has died, and another claims the lease.
-			{leaseRenewalPeriod, false},
+			{election.LeaseDuration, false}, // The writer has died, and another claims the lease.
+			{election.LeaseRenewalPeriod, false},
 			{readTimeout, false},
 			{readTimeout, true},
 			{readTimeout, true},
-			{leaseRenewalPeriod, false},
+			{election.LeaseRenewalPeriod, false},
 		} {
 			time.Sleep(step.leaseAge)
 			requireSuccess(t, reader.pollHead(t.Context()))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -41,7 +42,7 @@ type writer struct {
 }
 
 func newWriter(x *Index) *writer {
-	return &writer{Index: x, processID: x.getElection().processID}
+	return &writer{Index: x, processID: x.getElection().ProcessID}
 }
 
 func (w *writer) setState(state headState) {
@@ -55,7 +56,7 @@ func (w *writer) runLoop(ctx context.Context) {
 	for ctx.Err() == nil {
 		switch observed := w.getElection(); {
 		case w.shouldClaim(observed):
-			reportFailure(w.runTerm(ctx, observed.observedLease))
+			reportFailure(w.runTerm(ctx, observed.ObservedLease))
 			w.termEndedAt = time.Now()
 		case w.queue.getLength() > 0:
 			reportFailure(w.forwardRequests(ctx))
@@ -70,12 +71,12 @@ func (w *writer) runLoop(ctx context.Context) {
 // isCandidate holds for a gateway, and for another process while one of its requests is unanswered.
 func (w *writer) isCandidate() bool { return w.options.IsGateway || w.hasWaiters() }
 
-func (w *writer) shouldClaim(observed *election) bool {
+func (w *writer) shouldClaim(observed *election.State) bool {
 	if w.isClosing.Load() || !w.isCandidate() || time.Since(w.termEndedAt) < reelectionDelay {
 		return false
 	}
 	// The holder of gatewayLock knows that no other gateway is alive.
-	return w.gatewayLock != nil || observed.shouldClaim(time.Now())
+	return w.gatewayLock != nil || observed.ShouldClaim(time.Now())
 }
 
 func (w *writer) forwardRequests(ctx context.Context) error {
@@ -86,7 +87,7 @@ func (w *writer) forwardRequests(ctx context.Context) error {
 }
 
 // runTerm replaces previousLease, commits batches until an error or a reason to resign, and resigns.
-func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
+func (w *writer) runTerm(ctx context.Context, previousLease election.Lease) error {
 	isElected, err := w.claimLease(ctx, previousLease)
 	w.pollTrigger.Fire()
 	if err != nil || !isElected {
@@ -121,14 +122,14 @@ func (w *writer) awaitPrimaryLoss(ctx context.Context) error {
 	}
 }
 
-func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected bool, err error) {
+func (w *writer) claimLease(ctx context.Context, previousLease election.Lease) (isElected bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	defer w.watchCommit(ctx)()
 	err = w.database.RunTransaction(ctx, func(q sqldb.Querier) error {
 		const statement = `UPDATE s3_head SET writer_id = ?, renewal_count = renewal_count + 1
 			WHERE writer_id = ? AND renewal_count = ? AND NOT is_stale RETURNING state, ` + sqldb.ServerID
-		claimed, err := updateLease(ctx, q, statement, w.processID, previousLease.writerID, previousLease.renewalCount)
+		claimed, err := updateLease(ctx, q, statement, w.processID, previousLease.WriterID, previousLease.RenewalCount)
 		if err != nil {
 			return err
 		}
@@ -178,7 +179,7 @@ func updateLease(ctx context.Context, q sqldb.Querier, statement string, argumen
 // renewLeaseRepeatedly also ends the term if the database loses a commit. The gateways then submit no
 // request, so an idle writer would never notice, and never repeat the commit.
 func (w *writer) renewLeaseRepeatedly(ctx context.Context) error {
-	for wait.Sleep(ctx, leaseRenewalPeriod) {
+	for wait.Sleep(ctx, election.LeaseRenewalPeriod) {
 		minSequence := w.appliedSequence.Load()
 		// A renewal may have to wait for the lock of this writer's own transaction.
 		renewalContext, cancel := context.WithTimeout(ctx, batchTimeout)
@@ -212,9 +213,9 @@ func (w *writer) commitBatches(ctx context.Context) error {
 
 func (w *writer) shouldResign(termDuration time.Duration) bool {
 	if !w.isCandidate() {
-		return termDuration >= leaseDuration
+		return termDuration >= election.LeaseDuration
 	}
-	return w.longTaskCount.Load() == 0 && w.gatewayLock == nil && w.getElection().shouldResign(termDuration)
+	return w.longTaskCount.Load() == 0 && w.gatewayLock == nil && w.getElection().ShouldResign(termDuration)
 }
 
 func runWithTimeout(ctx context.Context, timeout time.Duration, action func(context.Context) error) error {
