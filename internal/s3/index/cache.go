@@ -5,6 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/objectcache"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 )
 
 // rowCache holds the objects that a gateway has read, and decides when a write may be acknowledged.
-// It performs no I/O. Only objects.getObject is safe for concurrent use.
+// It performs no I/O. Only objects.GetObject is safe for concurrent use.
 //
 // Invariant: no batch up to applied has changed a cached object since it was read. Absence is never
 // cached, so the creation of a key invalidates nothing.
@@ -24,7 +25,7 @@ type rowCache struct {
 	databaseID int64
 	applied    format.Position
 
-	objects *objectCache
+	objects *objectcache.Cache
 
 	// invalidations has the recent ones by row. For the batches before resetAt, this process does not know the rows.
 	invalidations map[string]invalidation
@@ -41,7 +42,7 @@ type invalidation struct {
 }
 
 func newRowCache(maxBytes int) *rowCache {
-	return &rowCache{objects: newObjectCache(maxBytes), invalidations: map[string]invalidation{}}
+	return &rowCache{objects: objectcache.New(maxBytes), invalidations: map[string]invalidation{}}
 }
 
 // isContinuedBy reports whether outcomes has exactly the batches from c.applied to the head.
@@ -59,7 +60,7 @@ func (c *rowCache) isContinuedBy(current head, outcomes []format.Outcome) bool {
 // advanceToHead processes the result of a poll.
 func (c *rowCache) advanceToHead(current head, outcomes []format.Outcome, now time.Time) {
 	if !c.isContinuedBy(current, outcomes) {
-		c.objects.removeAllObjects()
+		c.objects.RemoveAllObjects()
 		c.resetAt = now
 		c.forgottenSequence = current.Applied.Sequence
 	}
@@ -67,7 +68,7 @@ func (c *rowCache) advanceToHead(current head, outcomes []format.Outcome, now ti
 	c.applied = current.Applied
 	for _, next := range outcomes {
 		for _, rowKey := range next.InvalidatedKeys {
-			c.objects.removeObject(rowKey)
+			c.objects.RemoveObject(rowKey)
 			c.invalidations[rowKey] = invalidation{next.Position.Sequence, now}
 		}
 	}
@@ -92,10 +93,10 @@ func (c *rowCache) isUnchangedSince(rowKey string, version rowVersion) bool {
 	return version.databaseID == c.databaseID && version.sequence >= max(c.forgottenSequence, c.invalidations[rowKey].sequence)
 }
 
-// addObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
+// AddObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
 func (c *rowCache) addObject(objectRow format.Row, object *model.Object, version rowVersion) {
 	if c.isCurrent(version) {
-		c.objects.addObject(objectRow, object)
+		c.objects.AddObject(objectRow, object)
 	}
 }
 

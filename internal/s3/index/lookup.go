@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index/evaluator"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/objectcache"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
@@ -34,7 +35,7 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*model.Obje
 			return nil, err
 		}
 	}
-	object := x.cache.objects.getObject(objectName{bucket.ID, key})
+	object := x.cache.objects.GetObject(objectcache.Name{BucketID: bucket.ID, Key: key})
 	if object != nil {
 		x.metrics.cacheHits.Inc()
 		return object, nil

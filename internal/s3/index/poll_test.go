@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index/election"
 	"github.com/coralreel/coralreel/internal/s3/index/format"
 	"github.com/coralreel/coralreel/internal/s3/index/model"
+	"github.com/coralreel/coralreel/internal/s3/index/objectcache"
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
@@ -28,14 +29,14 @@ func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
 }
 
 func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
-	cache := newObjectCache(3*cacheEntryOverheadBytes + 100)
+	cache := objectcache.New(3*objectcache.CacheEntryOverheadBytes + 100)
 	for keyIndex := range 10 {
-		cache.addObject(format.Row{Key: rowkey.EncodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
-		cache.getObject(objectName{1, "0"})
+		cache.AddObject(format.Row{Key: rowkey.EncodeObjectKey(1, fmt.Sprint(keyIndex))}, &model.Object{})
+		cache.GetObject(objectcache.Name{BucketID: 1, Key: "0"})
 	}
 	var cachedIndexes []int
 	for keyIndex := range 10 {
-		if cache.getObject(objectName{1, fmt.Sprint(keyIndex)}) != nil {
+		if cache.GetObject(objectcache.Name{BucketID: 1, Key: fmt.Sprint(keyIndex)}) != nil {
 			cachedIndexes = append(cachedIndexes, keyIndex)
 		}
 	}

@@ -1,4 +1,5 @@
-package index
+// Package objectcache keeps the decoded objects of the S3 index in memory. The caller decides when an entry is valid.
+package objectcache
 
 import (
 	"math"
@@ -12,25 +13,25 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index/rowkey"
 )
 
-// cacheEntryOverheadBytes approximates the memory of a cached object beyond the size of its row.
-const cacheEntryOverheadBytes = 896
+// CacheEntryOverheadBytes approximates the memory of a cached object beyond the size of its row.
+const CacheEntryOverheadBytes = 896
 
-// objectCache holds decoded objects up to maxBytes. getObject takes no lock, and may run beside any other
+// Cache holds decoded objects up to maxBytes. GetObject takes no lock, and may run beside any other
 // method. The other methods must not run concurrently.
 //
 // Eviction follows the CLOCK algorithm: a hit only sets isReferenced, which spares the entry once.
-type objectCache struct {
-	// entriesByName maps an objectName to the same *cachedObject as evictionOrder maps its row's key.
+type Cache struct {
+	// entriesByName maps an Name to the same *cachedObject as evictionOrder maps its row's key.
 	entriesByName sync.Map
 	evictionOrder *simplelru.LRU[string, *cachedObject]
 	sizeBytes     int
 	maxBytes      int
 }
 
-// objectName identifies an object without the allocation that the key of its row needs.
-type objectName struct {
-	bucketID int64
-	key      string
+// Name identifies an object without the allocation that the key of its row needs.
+type Name struct {
+	BucketID int64
+	Key      string
 }
 
 type cachedObject struct {
@@ -39,12 +40,13 @@ type cachedObject struct {
 	isReferenced atomic.Bool
 }
 
-func decodeObjectName(rowKey string) objectName {
-	return objectName{rowkey.GetBucketID(rowKey), rowKey[rowkey.BucketPrefixBytes:]}
+func decodeObjectName(rowKey string) Name {
+	return Name{rowkey.GetBucketID(rowKey), rowKey[rowkey.BucketPrefixBytes:]}
 }
 
-func newObjectCache(maxBytes int) *objectCache {
-	c := &objectCache{maxBytes: maxBytes}
+// New returns an empty cache.
+func New(maxBytes int) *Cache {
+	c := &Cache{maxBytes: maxBytes}
 	// NewLRU fails only for a size below 1.
 	c.evictionOrder, _ = simplelru.NewLRU(math.MaxInt, func(rowKey string, evicted *cachedObject) {
 		c.entriesByName.Delete(decodeObjectName(rowKey))
@@ -53,8 +55,8 @@ func newObjectCache(maxBytes int) *objectCache {
 	return c
 }
 
-// getObject returns nil for an object that is not cached.
-func (c *objectCache) getObject(name objectName) *model.Object {
+// GetObject returns nil for an object that is not cached.
+func (c *Cache) GetObject(name Name) *model.Object {
 	value, isCached := c.entriesByName.Load(name)
 	if !isCached {
 		return nil
@@ -67,9 +69,9 @@ func (c *objectCache) getObject(name objectName) *model.Object {
 	return entry.object
 }
 
-// addObject caches the decoded objectRow, unless its key is already cached.
-func (c *objectCache) addObject(objectRow format.Row, object *model.Object) {
-	entry := &cachedObject{object: object, sizeBytes: objectRow.GetSizeBytes() + cacheEntryOverheadBytes}
+// AddObject caches the decoded objectRow, unless its key is already cached.
+func (c *Cache) AddObject(objectRow format.Row, object *model.Object) {
+	entry := &cachedObject{object: object, sizeBytes: objectRow.GetSizeBytes() + CacheEntryOverheadBytes}
 	if entry.sizeBytes > c.maxBytes || c.evictionOrder.Contains(objectRow.Key) {
 		return
 	}
@@ -82,7 +84,7 @@ func (c *objectCache) addObject(objectRow format.Row, object *model.Object) {
 }
 
 // evictObject spares at most maxSparedCount entries, which bounds its duration if all are referenced.
-func (c *objectCache) evictObject() {
+func (c *Cache) evictObject() {
 	const maxSparedCount = 64
 	for range maxSparedCount {
 		rowKey, oldest, _ := c.evictionOrder.GetOldest()
@@ -95,6 +97,8 @@ func (c *objectCache) evictObject() {
 	c.evictionOrder.RemoveOldest()
 }
 
-func (c *objectCache) removeObject(rowKey string) { c.evictionOrder.Remove(rowKey) }
+// RemoveObject ignores a key that is not cached.
+func (c *Cache) RemoveObject(rowKey string) { c.evictionOrder.Remove(rowKey) }
 
-func (c *objectCache) removeAllObjects() { c.evictionOrder.Purge() }
+// RemoveAllObjects empties the cache.
+func (c *Cache) RemoveAllObjects() { c.evictionOrder.Purge() }
