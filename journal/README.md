@@ -55,6 +55,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One admission controller](admission.md)
 - [Goodput beyond the peak](goodput.md)
 - [Lasting overloads, and batch reads](lasting-overloads.md)
+- [Throttling in the client](client-throttling.md)
 - [One memory allowance of 2 GiB](memory-allowance.md)
 - [Explaining a slow read](slow-reads.md)
 - [Hot serving: the HTTP server, system calls and sendfile](hot-serving.md)

@@ -82,5 +82,5 @@ An admitted viewer still waits in the window behind the crawler's started views.
 ## Not done
 
 - **A class for deletes.** A pacer in each gateway passed `TestBulkDeletesArePacedWhileCoresAreBusy`. It was not kept, because [the same pacer had failed](bugs/deletion/bulk-deletes-delay-reads.md) on 30 nodes.
-- **A class for dials.** The dials to an unreachable region would hold every slot, and the failure detector would count the wait for one.
+- **A class for dials.** The dials to an unreachable region would hold every slot, and the failure detector would count the wait for one. [A later limit](bugs/membership/restart-opens-every-connection.md) avoids both.
 - **Removing the older rules.** The pressure and the pacers protect hits, which the limit on fetches does not see. The stall allowances may now be redundant, but no run tested that.
