@@ -98,12 +98,13 @@ func (store *Store) removeObsoleteRecords(ctx context.Context) {
 	var purgedIDs []videoid.ID
 	for _, group := range store.listGroups() {
 		store.removeGroupIfFormer(group)
-		for _, record := range store.listRecords(group) {
-			if store.Local.HasTombstone(record.ID) {
-				purgedIDs = append(purgedIDs, record.ID)
+		for _, id := range store.listIDs(group) {
+			if store.Local.HasTombstone(id) {
+				purgedIDs = append(purgedIDs, id)
 			}
 		}
 	}
+	slices.SortFunc(purgedIDs, videoid.Compare)
 	for ids := range slices.Chunk(purgedIDs, MaxBatchCount) {
 		store.removePurgedRecords(ctx, ids)
 	}

@@ -151,26 +151,14 @@ func (store *Store) listFileContents(level int, ids []videoid.ID) [][]visibility
 		return [][]visibility.Record{records}
 	}
 	parts := make([][]visibility.Record, partCount)
+	for part, meanCount := 0, store.CountRecords()/partCount; part < partCount; part++ {
+		parts[part] = make([]visibility.Record, 0, meanCount+meanCount/16) // Every vote waits for this write.
+	}
 	for _, group := range store.listGroups() {
-		for _, record := range store.listRecords(group) {
+		store.visitRecords(group, func(record visibility.Record) {
 			part := record.ID.GetHash() % partCount
 			parts[part] = append(parts[part], record)
-		}
+		})
 	}
 	return parts
-}
-
-func (store *Store) listGroups() []uint32 {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	return store.table.listGroups()
-}
-
-// listRecords returns this node's records of a group, ascending by ID.
-func (store *Store) listRecords(group uint32) []visibility.Record {
-	store.mutex.RLock()
-	records := slices.Collect(store.table.iterateRecords(group))
-	store.mutex.RUnlock()
-	slices.SortFunc(records, func(left, right visibility.Record) int { return videoid.Compare(left.ID, right.ID) })
-	return records
 }

@@ -3,7 +3,6 @@ package visibilitystore
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -83,9 +82,9 @@ func (store *Store) handlePull(_ context.Context, _ peer.Origin, request *wire.P
 	store.mutex.RLock()
 	digests := store.table.getDigests(request.Group)
 	store.mutex.RUnlock()
-	records := slices.DeleteFunc(store.listRecords(request.Group), func(record visibility.Record) bool {
+	records := store.selectRecords(request.Group, func(record visibility.Record) bool {
 		bucket := record.ID.GetBucket()
-		return digests[bucket].Sum == request.BucketSums[bucket] || videoid.Compare(record.ID, request.After) <= 0
+		return digests[bucket].Sum != request.BucketSums[bucket] && videoid.Compare(record.ID, request.After) > 0
 	})
 	// A former candidate may have removed the records of the digest that the caller has seen.
 	if view := store.Network.GetView(); !view.IsCandidate(request.Group, view.Self) {
@@ -98,7 +97,7 @@ func (store *Store) handlePull(_ context.Context, _ peer.Origin, request *wire.P
 // so a restore of any of them may be lost. The suspension spreads with the records.
 func (store *Store) SuspendExpiries(group uint32) {
 	now := store.getUnixMillis()
-	records := slices.DeleteFunc(store.listRecords(group), func(record visibility.Record) bool { return !record.IsDeleted() })
+	records := store.selectRecords(group, visibility.Record.IsDeleted)
 	for index, record := range records {
 		records[index].SuspendedUntilUnixMillis = now + record.RetainedUntilUnixMillis - record.DeletedAtUnixMillis
 	}

@@ -89,7 +89,7 @@ func listRegisterGuards() []guard {
 		},
 		{
 			"visibility: RecordIsNeverEvicted", "internal/datapath/visibilitystore/expiry.go",
-			"if store.Local.HasTombstone(record.ID) {", "if !record.IsHidden() { store.table.removeRecord(record.ID) } else if store.Local.HasTombstone(record.ID) {",
+			"if store.Local.HasTombstone(id) {", "if !store.GetRecord(id).IsHidden() { store.table.removeRecord(id) } else if store.Local.HasTombstone(id) {",
 			"TestLastWitnessOfRestoreOutranksOlderDeletion",
 		},
 		{
