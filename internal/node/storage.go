@@ -14,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // birthTimesName is the value in which release 0.2.0 keeps the birth time of each volume's identity file, as
@@ -115,7 +116,7 @@ func (process *process) recordOrigin(store *diskstore.DiskStore, options RunOpti
 func hasBirthTimes(directories []string, encodedBirthTimes []byte) bool {
 	for encoded := range slices.Chunk(encodedBirthTimes, 8) {
 		birthTime := int64(binary.BigEndian.Uint64(encoded))
-		if !slices.ContainsFunc(directories, func(directory string) bool { return diskstore.GetBirthTime(directory) == birthTime }) {
+		if !slices.ContainsFunc(directories, func(directory string) bool { return volumedir.GetBirthTime(directory) == birthTime }) {
 			return false
 		}
 	}

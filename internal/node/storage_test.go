@@ -15,6 +15,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
@@ -32,7 +33,7 @@ func newStorageFixture(t *testing.T) storageFixture {
 		CapacityDirectories: []string{filepath.Join(directory, "data/capacity")},
 	}}
 	fixture.requireSuccess(formatStore(fixture.options, RunOptions{Initialize: true}))
-	if diskstore.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {
+	if volumedir.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {
 		t.Skip("the file system records no birth times")
 	}
 	return fixture
@@ -70,7 +71,7 @@ func (fixture storageFixture) runPreviousRelease() {
 	fixture.withStore(func(store *diskstore.DiskStore) {
 		var birthTimes []byte
 		for _, directory := range store.ListHealthyDirectories() {
-			birthTimes = binary.BigEndian.AppendUint64(birthTimes, uint64(diskstore.GetBirthTime(directory)))
+			birthTimes = binary.BigEndian.AppendUint64(birthTimes, uint64(volumedir.GetBirthTime(directory)))
 		}
 		fixture.requireSuccess(store.SetValue(birthTimesName, birthTimes))
 		for _, directory := range store.ListHealthyDirectories() {

@@ -11,8 +11,8 @@ func listStoreGuards() []guard {
 			"TestReconciliationKeepsIntactCopy",
 		},
 		{
-			"the store verifies a duplicate on the disk, not in the page cache", storeDirectory + "pagecache.go",
-			"return file, evictPages(file)", "return file, nil",
+			"the store verifies a duplicate on the disk, not in the page cache", storeDirectory + "volumedir/pagecache.go",
+			"return file, EvictPages(file)", "return file, nil",
 			"TestReconciliationKeepsIntactCopy",
 		},
 		{
@@ -41,8 +41,8 @@ func listStoreGuards() []guard {
 			"TestReplayKeepsReplicaThatUnreadableBlobWouldReplace",
 		},
 		{
-			"the store replays the disk, not the page cache", storeDirectory + "pagecache.go",
-			"evictPages(file), file.Close()", "file.Close()",
+			"the store replays the disk, not the page cache", storeDirectory + "volumedir/pagecache.go",
+			"EvictPages(file), file.Close()", "file.Close()",
 			"TestRestartCountsOnlyDurableRecords",
 		},
 		{
@@ -146,7 +146,7 @@ func listStoreGuards() []guard {
 			"TestReplicaDeletedDuringItsReturnStaysDeleted",
 		},
 		{
-			"the store opens a disk only once", storeDirectory + "host_linux.go",
+			"the store opens a disk only once", storeDirectory + "volumedir/host_linux.go",
 			"unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}", "unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}",
 			"TestDiskAtTwoPathsOpensOnce",
 		},

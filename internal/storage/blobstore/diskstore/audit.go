@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // The index is trusted only as far as the files agree with it. A backup reads the files of a volume at different times,
@@ -20,7 +21,7 @@ const checkpointFileName = "CHECKPOINT"
 var errVolumeCopied = errors.New("the files of the volume were copied or restored")
 
 // checkpointDocument is rewritten after each checkpoint. Unlike the files of the index it has a fixed name, so a
-// restore replaces it, and its documentStamp then shows the copy.
+// restore replaces it, and its DocumentStamp then shows the copy.
 type checkpointDocument struct {
 	FormatVersion int      `json:"format_version"`
 	LogEnd        position `json:"log_end"`
@@ -32,9 +33,9 @@ type checkpointDocument struct {
 	RebuildEnd position `json:"rebuild_end,omitzero"`
 }
 
-func (directory directory) hasCopiedDocument() (bool, error) {
-	isStateCopied, stateErr := directory.isDocumentCopied(stateFileName)
-	isCheckpointCopied, checkpointErr := directory.isDocumentCopied(checkpointFileName)
+func hasCopiedDocument(directory volumedir.Directory) (bool, error) {
+	isStateCopied, stateErr := directory.IsDocumentCopied(stateFileName)
+	isCheckpointCopied, checkpointErr := directory.IsDocumentCopied(checkpointFileName)
 	return isStateCopied || isCheckpointCopied, errors.Join(stateErr, checkpointErr)
 }
 
@@ -73,8 +74,8 @@ func (volume *volume) auditSegmentFiles() error {
 // needsCompaction reports a segment whose size differs from that in the index, or that cannot be erased on a full disk.
 // A restore that has outlasted the previous process leaves records in no index, which only compaction erases.
 func (volume *volume) needsCompaction(number uint32) (bool, error) {
-	name := fileName{number: number}.String()
-	info, err := volume.fileSystem.Stat(volume.getPath(name))
+	name := volumedir.FileName{Number: number}.String()
+	info, err := volume.FileSystem.Stat(volume.GetPath(name))
 	if err != nil {
 		return false, err
 	}
@@ -82,7 +83,7 @@ func (volume *volume) needsCompaction(number uint32) (bool, error) {
 	if hasOtherSize := info.Size() != segment.SizeBytes; hasOtherSize || !volume.shouldRewriteSegments {
 		return hasOtherSize, nil
 	}
-	return volume.isCopyOnWrite(name)
+	return volume.IsCopyOnWrite(name)
 }
 
 // dropReplicasWithoutBlob needs no drop record, because a replay skips their link records too.

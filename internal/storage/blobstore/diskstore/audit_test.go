@@ -12,13 +12,14 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func newRestorableHarness(t *testing.T) *harness {
 	harness := newDiskHarness(t, withEraseWithin(time.Second))
-	if diskstore.GetBirthTime(harness.options.FastDirectories[0]) == 0 {
+	if volumedir.GetBirthTime(harness.options.FastDirectories[0]) == 0 {
 		t.Skip("the file system records no birth times")
 	}
 	return harness

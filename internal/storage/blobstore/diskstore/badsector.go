@@ -10,14 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxBadSectorCount is the number of unreadable positions above which a disk counts as dead.
 const maxBadSectorCount = 1024
 
-// errBadSector reports a range that a working disk cannot read. It is an errFileDamaged, so the record
+// errBadSector reports a range that a working disk cannot read. It is an ErrFileDamaged, so the record
 // counts as corrupt, and compaction of its segment finds the other records in that sector.
-var errBadSector = fmt.Errorf("bad sector: %w", errFileDamaged)
+var errBadSector = fmt.Errorf("bad sector: %w", volumedir.ErrFileDamaged)
 
 // IsRangeError reports whether the cause of err can be confined to the range that was read. A buffered read returns
 // EIO for every error of the device, but a direct one returns the errno of blk_errors in Linux's block/blk-core.c.
@@ -40,7 +41,7 @@ func IsRangeError(err error) bool {
 // isDiskError reports whether a system call has failed for another reason than a shortage.
 func isDiskError(err error) bool {
 	_, isErrno := errors.AsType[syscall.Errno](err)
-	return isErrno && !isShortage(err)
+	return isErrno && !volumedir.IsShortage(err)
 }
 
 // checkedFile is a segment, a blob or a table of the index. It returns errBadSector in place of an error
@@ -71,7 +72,7 @@ func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) 
 func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
 	byteCount, err := file.File.WriteAt(data, offset)
 	if IsRangeError(err) {
-		pageOffset := offset % pageBytes // After a failed append, only these bytes of the page are within the file.
+		pageOffset := offset % volumedir.PageBytes // After a failed append, only these bytes of the page are within the file.
 		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, errBadSector) {
 			return byteCount, readErr
 		}
@@ -79,13 +80,9 @@ func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return byteCount, err
 }
 
-func (volume *volume) wrapFile(file vfs.File, name fileName) *checkedFile {
-	return &checkedFile{file, volume.getPath(name.String()), volume.badSectors}
-}
-
 // badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
 type badSectorTracker struct {
-	directory directory
+	directory volumedir.Directory
 	monitor   *diskmonitor.Monitor
 
 	mutex   sync.Mutex
@@ -93,6 +90,11 @@ type badSectorTracker struct {
 	// tailPages has the first page of the log's tail in each of its segments. That part counts as one sector, because
 	// ext4 may return EIO for all bytes of a failed write until a remount.
 	tailPages map[string]int64
+}
+
+// newBadSectorTracker returns the tracker of the volume in directory.
+func newBadSectorTracker(directory volumedir.Directory, monitor *diskmonitor.Monitor) *badSectorTracker {
+	return &badSectorTracker{directory: directory, monitor: monitor, sectors: map[filePage]struct{}{}, tailPages: map[string]int64{}}
 }
 
 type filePage struct {
@@ -114,7 +116,7 @@ func (file *checkedFile) retryRead(buffer []byte, offset int64, firstErr error) 
 	if probeErr := tracker.probeDisk(); probeErr != nil {
 		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, err, probeErr)
 	}
-	if !tracker.addSector(filePage{path, offset / pageBytes}) {
+	if !tracker.addSector(filePage{path, offset / volumedir.PageBytes}) {
 		return 0, fmt.Errorf("badSectorCount exceeds %d: %w", maxBadSectorCount, err)
 	}
 	return 0, fmt.Errorf("read path=%q offset=%d length=%d: %w", path, offset, len(buffer), errBadSector)
@@ -122,12 +124,12 @@ func (file *checkedFile) retryRead(buffer []byte, offset int64, firstErr error) 
 
 // probeDisk reads the identity file from the disk, not from the page cache. It needs no free space.
 func (tracker *badSectorTracker) probeDisk() error {
-	file, err := tracker.directory.fileSystem.Open(tracker.directory.getPath(identityFileName))
+	file, err := tracker.directory.FileSystem.Open(tracker.directory.GetPath(volumedir.IdentityFileName))
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(file)
-	if err := evictPages(file); err != nil {
+	defer volumedir.CloseQuietly(file)
+	if err := volumedir.EvictPages(file); err != nil {
 		return err
 	}
 	_, err = file.ReadAt(make([]byte, 1), 0)
@@ -150,5 +152,5 @@ func (tracker *badSectorTracker) addSector(page filePage) (isWithinLimit bool) {
 func (tracker *badSectorTracker) addTail(path string, offset int64) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	tracker.tailPages[path] = offset / pageBytes
+	tracker.tailPages[path] = offset / volumedir.PageBytes
 }

@@ -1,23 +1,20 @@
 package diskstore
 
 import (
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"io"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
 	ballastFileName  = "BALLAST"
-	ballastProbeName = "ballast-probe" + temporarySuffix
+	ballastProbeName = "ballast-probe" + volumedir.TemporarySuffix
 	// allocatedBytesPerBallastByte makes the ballast cost at most 0.1% of the volume's records, unless those are small.
 	allocatedBytesPerBallastByte = 1024
 )
@@ -37,7 +34,7 @@ func (ballast *ballast) hasSize(sizeBytes int64) bool { return ballast.sizeBytes
 func (volume *volume) getBallastBytes(usage *volumeUsage) int64 {
 	deletionBytes := volume.getDeletionBytes(usage)
 	headroomBytes := deletionBytes + min(deletionBytes, maxRelocationHeadroomBytes) // The rounded size still holds both.
-	sizeBytes := max(pageBytes, 2*headroomBytes, min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
+	sizeBytes := max(volumedir.PageBytes, 2*headroomBytes, min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
 	if volume.erasureTakesSpace { // The rounded size still holds a compaction, which replaces erasure on a full disk.
 		sizeBytes = max(sizeBytes, 2*(min(usage.allocatedBytes, volume.space.getSegmentBytes())+2*minCheckpointFreeBytes))
 	}
@@ -52,10 +49,10 @@ func (volume *volume) releaseBallast() {
 		ballast.sizeBytes.Store(0)
 		// Relocation can start with the page of the write probe. Until the format version is raised, that page is kept for the raise.
 		if volume.canOverwriteRecords() {
-			_ = volume.removeFile(probeFileName)
+			_ = volume.RemoveFile(probeFileName)
 		}
 		// Some file systems reuse freed blocks only after a journal commit. After an error the writes stay refused.
-		_ = errors.Join(volume.removeFile(ballastFileName), volume.syncEntries())
+		_ = errors.Join(volume.RemoveFile(ballastFileName), volume.SyncEntries())
 		volume.maintenance.requestRun(reclaimDelay)
 	}
 }
@@ -69,34 +66,26 @@ func (volume *volume) restoreBallast() error {
 		return nil
 	}
 	// An attempt that cannot succeed would hold the last free space, and fail concurrent deletes.
-	if err := volume.checkAvailableBytes(sizeBytes + videoid.ChunkBytes); err != nil {
+	if err := volume.CheckAvailableBytes(sizeBytes + videoid.ChunkBytes); err != nil {
 		return err
 	}
-	temporaryName := ballastFileName + temporarySuffix
-	allocateFile := volume.preallocateFile
+	temporaryName := ballastFileName + volumedir.TemporarySuffix
+	allocateFile := volume.PreallocateFile
 	if volume.erasureTakesSpace {
-		allocateFile = volume.writeRandomFile
+		allocateFile = volume.WriteRandomFile
 	}
 	err := allocateFile(temporaryName, sizeBytes)
 	if err == nil {
-		err = volume.probeSpace(ballastProbeName, videoid.ChunkBytes)
+		err = volume.ProbeSpace(ballastProbeName, videoid.ChunkBytes)
 	}
 	if err == nil {
-		err = volume.fileSystem.Rename(volume.getPath(temporaryName), volume.getPath(ballastFileName))
+		err = volume.FileSystem.Rename(volume.GetPath(temporaryName), volume.GetPath(ballastFileName))
 	}
 	if err != nil {
-		return errors.Join(err, volume.removeFile(temporaryName))
+		return errors.Join(err, volume.RemoveFile(temporaryName))
 	}
 	ballast.sizeBytes.Store(sizeBytes)
 	ballast.isReleased.Store(false)
-	return nil
-}
-
-// checkAvailableBytes ignores an error of the measurement, which the write that follows meets too.
-func (directory directory) checkAvailableBytes(requiredBytes int64) error {
-	if usage, err := directory.fileSystem.GetDiskUsage(directory.path); err == nil && usage.AvailBytes < uint64(requiredBytes) {
-		return fmt.Errorf("availableBytes=%d requiredBytes=%d: %w", usage.AvailBytes, requiredBytes, syscall.ENOSPC)
-	}
 	return nil
 }
 
@@ -112,32 +101,4 @@ func (volume *volume) commitWithBallast(operations []*operation) {
 		op.err = nil
 	}
 	volume.log.commitOperations(operations[first:])
-}
-
-// preallocateFile creates an empty file that occupies sizeBytes, if the file system has fallocate.
-func (directory directory) preallocateFile(name string, sizeBytes int64) error {
-	file, err := directory.createFile(name)
-	if err != nil {
-		return err
-	}
-	defer closeQuietly(file)
-	if err := file.Preallocate(0, sizeBytes); !errors.Is(err, errors.ErrUnsupported) {
-		return err
-	}
-	return nil
-}
-
-// writeRandomFile occupies sizeBytes also on a file system that ignores fallocate and compresses zeros.
-func (directory directory) writeRandomFile(name string, sizeBytes int64) error {
-	file, err := directory.createFile(name)
-	if err != nil {
-		return err
-	}
-	_, err = io.CopyN(file, rand.Reader, sizeBytes)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// probeSpace fails unless an inode and sizeBytes can be allocated, which also tests the quotas.
-func (directory directory) probeSpace(name string, sizeBytes int64) error {
-	return errors.Join(directory.preallocateFile(name, sizeBytes), directory.removeFile(name))
 }

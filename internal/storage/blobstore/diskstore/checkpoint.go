@@ -183,7 +183,7 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	index.mutex.Lock()
 	index.storedLogEnd = captured.logEnd
 	index.mutex.Unlock()
-	if err := index.database.directory.writeDocument(checkpointFileName, captured.document); err != nil {
+	if err := index.database.directory.WriteDocument(checkpointFileName, captured.document); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
 	index.mutex.Lock()

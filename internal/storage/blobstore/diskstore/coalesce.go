@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // Erasure frees no block of a small record, because it keeps the header, and compaction needs space for its copies and
@@ -28,7 +29,7 @@ const (
 	// maxRunRecordCount bounds the memory of a run.
 	maxRunRecordCount = 64 << 10
 	// minStepwiseRelocationBytes holds a step of two pages, and the partly dead pages at both ends of the run.
-	minStepwiseRelocationBytes = 4 * pageBytes
+	minStepwiseRelocationBytes = 4 * volumedir.PageBytes
 )
 
 // runRecord is a record of a run. Only a live one has an ID.
@@ -55,7 +56,7 @@ func (run recordRun) getVoid() header {
 
 // countWholePageBytes returns the part of a range that a hole frees.
 func countWholePageBytes(hole byteRange) int64 {
-	return max(0, hole.end/pageBytes-(hole.start+pageBytes-1)/pageBytes) * pageBytes
+	return max(0, hole.end/volumedir.PageBytes-(hole.start+volumedir.PageBytes-1)/volumedir.PageBytes) * volumedir.PageBytes
 }
 
 // getVoidLength returns the length of the void record that occupies exactly recordBytes, if there is one.
@@ -78,7 +79,7 @@ func (index *index) listCoalescibleSegments(maxMoveBytes int64, isSelected func(
 	defer index.mutex.RUnlock()
 	for number, segment := range index.segments {
 		hasChanged := segment.SizeBytes-segment.LiveBytes != segment.coalescedDeadBytes || maxMoveBytes > 4*segment.coalescedMoveBytes
-		if hasChanged && !segment.isRemoved && segment.getGarbageBytes() > pageBytes && isSelected(number) {
+		if hasChanged && !segment.isRemoved && segment.getGarbageBytes() > volumedir.PageBytes && isSelected(number) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -94,7 +95,7 @@ func (index *index) listCoalescibleSegments(maxMoveBytes int64, isSelected func(
 // emptied segment keeps a page.
 func (store *DiskStore) coalesceSegments(volume *volume, due []uint32) (err error) {
 	const maxLiveBytesPerGarbageByte = 3
-	if time.Since(volume.maintenance.lastActivityAt) < idleDelay && volume.checkAvailableBytes(2*volume.getTombstoneHeadroomBytes()) == nil {
+	if time.Since(volume.maintenance.lastActivityAt) < idleDelay && volume.CheckAvailableBytes(2*volume.getTombstoneHeadroomBytes()) == nil {
 		due = slices.DeleteFunc(slices.Clone(due), func(number uint32) bool {
 			segment, _ := volume.index.getSegment(number)
 			return segment.LiveBytes > maxLiveBytesPerGarbageByte*segment.getGarbageBytes()
@@ -137,7 +138,7 @@ func (store *DiskStore) coalesceSegment(volume *volume, number uint32) error {
 		err := coalescing.voidDeadRuns()
 		maxMoveBytes := volume.getMaxMoveBytes()
 		// Unless a hole frees its pages, a relocation only takes space. This range is beyond the end of the file.
-		if err == nil && maxMoveBytes > 0 && !volume.erasureTakesSpace && punchHole(file.Fd(), segment.SizeBytes+pageBytes, pageBytes) == nil {
+		if err == nil && maxMoveBytes > 0 && !volume.erasureTakesSpace && volumedir.PunchHole(file.Fd(), segment.SizeBytes+volumedir.PageBytes, volumedir.PageBytes) == nil {
 			err = coalescing.scanRuns(maxMoveBytes, coalescing.relocateRun)
 		}
 		if err == nil {
@@ -178,7 +179,7 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 		}
 		return visit(finished)
 	}
-	return volume.withReopenedFile(fileName{number: coalescing.number}, func(file *sharedFile) error {
+	return volume.withReopenedFile(volumedir.FileName{Number: coalescing.number}, func(file *sharedFile) error {
 		err := newScanner(volume.codec, file, position{Segment: coalescing.number}).scanRecords(func(record *header, at position) error {
 			current := runRecord{start: int64(at.Offset), end: int64(at.Offset) + record.getRecordBytes(), isBatchStart: record.isBatchStart}
 			if record.action == actionDrop || current.end > coalescing.sizeBytes {
@@ -239,7 +240,7 @@ func (coalescing *segmentCoalescing) voidDeadRuns() error {
 func (coalescing *segmentCoalescing) getFreedRange(void voidRecord) byteRange {
 	freed := void.getHole()
 	if freed.end == coalescing.sizeBytes {
-		freed.end = (freed.end + pageBytes - 1) / pageBytes * pageBytes
+		freed.end = (freed.end + volumedir.PageBytes - 1) / volumedir.PageBytes * volumedir.PageBytes
 	}
 	return freed
 }
@@ -276,7 +277,7 @@ func (coalescing *segmentCoalescing) relocateRun(run recordRun) error {
 		return nil
 	}
 	// The copies also take their share of a segment's last page.
-	if freedBytes, liveBytes := coalescing.measureRun(run); freedBytes <= liveBytes+liveBytes*pageBytes/volume.space.getSegmentBytes() {
+	if freedBytes, liveBytes := coalescing.measureRun(run); freedBytes <= liveBytes+liveBytes*volumedir.PageBytes/volume.space.getSegmentBytes() {
 		return nil
 	}
 	return coalescing.relocateInSteps(run)
@@ -350,7 +351,7 @@ func (coalescing *segmentCoalescing) writeVoidRecords(voids ...voidRecord) error
 	}
 	for _, void := range voids {
 		if err := volume.monitor.RunWrite(func() error {
-			if freed := coalescing.getFreedRange(void); punchHole(file.Fd(), freed.start, freed.end-freed.start) == nil {
+			if freed := coalescing.getFreedRange(void); volumedir.PunchHole(file.Fd(), freed.start, freed.end-freed.start) == nil {
 				return nil
 			}
 			return zeroRange(file, void.getHole())

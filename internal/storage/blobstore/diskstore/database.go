@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 	manifestPrefix     = "MANIFEST-"
 	tableSuffix        = ".sst"
 	ingestFileName     = "ingest.tmp"
-	indexProbeName     = "index-probe" + temporarySuffix
+	indexProbeName     = "index-probe" + volumedir.TemporarySuffix
 	// blockCacheBytes serves mutations, listings and the scrubber; reads use the locator tables.
 	// It is shared by all volumes and allocated on demand.
 	blockCacheBytes        = 64 << 20
@@ -44,7 +45,7 @@ var (
 // sorted tables, which is atomic and durable, so it needs neither a WAL nor a memtable.
 // It is created by the first checkpoint, and reads as empty before.
 type database struct {
-	directory  directory
+	directory  volumedir.Directory
 	badSectors *badSectorTracker
 	cache      *pebble.Cache
 	onError    func(error) // receives the errors of Pebble's background goroutines
@@ -67,7 +68,7 @@ type database struct {
 
 func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                  &indexFileSystem{database.directory.fileSystem, pebbleLogger{database}, database.badSectors}, // Pebble compares it.
+		FS:                  &indexFileSystem{database.directory.FileSystem, pebbleLogger{database}, database.badSectors}, // Pebble compares it.
 		Cache:               database.cache,
 		Logger:              pebbleLogger{database},
 		FormatMajorVersion:  pebble.FormatTableFormatV6, // the first with a checksummed table footer
@@ -98,7 +99,7 @@ func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.O
 
 // openReadOnly writes nothing, so it is quick and works on a full disk. A missing directory is an empty database.
 func (database *database) openReadOnly() error {
-	if err := database.directory.checkExists(indexDirectoryName); errors.Is(err, fs.ErrNotExist) {
+	if err := database.directory.CheckExists(indexDirectoryName); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := database.syncManifests(); err != nil {
@@ -113,14 +114,14 @@ func (database *database) openReadOnly() error {
 // segments that this checkpoint does not refer to. A table is fsynced before a MANIFEST refers to it.
 func (database *database) syncManifests() error {
 	indexDirectory := database.directory
-	indexDirectory.path = database.directory.getPath(indexDirectoryName)
-	names, err := indexDirectory.fileSystem.List(indexDirectory.path)
+	indexDirectory.Path = database.directory.GetPath(indexDirectoryName)
+	names, err := indexDirectory.FileSystem.List(indexDirectory.Path)
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) {
-			err = errors.Join(err, indexDirectory.syncAndEvictFile(name))
+			err = errors.Join(err, indexDirectory.SyncAndEvictFile(name))
 		}
 	}
-	return errors.Join(err, indexDirectory.syncEntries())
+	return errors.Join(err, indexDirectory.SyncEntries())
 }
 
 func (database *database) openLocked(isReadOnly bool) error {
@@ -129,7 +130,7 @@ func (database *database) openLocked(isReadOnly bool) error {
 	options.ReadOnly, options.ErrorIfNotExists = isReadOnly, database.options != nil
 	var opened *pebble.DB
 	if err := database.runUntilFatal(func() (err error) {
-		opened, err = pebble.Open(database.directory.getPath(indexDirectoryName), options)
+		opened, err = pebble.Open(database.directory.GetPath(indexDirectoryName), options)
 		return err
 	}); err != nil {
 		return fmt.Errorf("open index: isReadOnly=%t: %w", isReadOnly, err)
@@ -163,7 +164,7 @@ func (database *database) makeWritable() error {
 			return fmt.Errorf("%w: reopen: %s", cause, errors.Join(err, reopenErr).Error())
 		}
 	}
-	return errors.Join(markCorruption(err), database.directory.syncEntries())
+	return errors.Join(markCorruption(err), database.directory.SyncEntries())
 }
 
 // runUntilFatal runs a call that may write the MANIFEST, and abandons it if Pebble calls Fatalf.
@@ -263,7 +264,7 @@ func (database *database) ingestChanges(writeChanges func(set setFunction)) erro
 	if err := database.makeWritable(); err != nil {
 		return err
 	}
-	path := database.directory.getPath(ingestFileName)
+	path := database.directory.GetPath(ingestFileName)
 	err := database.writeTable(path, writeChanges)
 	if err == nil {
 		err = database.checkSpace()
@@ -277,7 +278,7 @@ func (database *database) ingestChanges(writeChanges func(set setFunction)) erro
 		})
 	}
 	if err != nil {
-		return errors.Join(markCorruption(err), database.directory.removeFile(ingestFileName))
+		return errors.Join(markCorruption(err), database.directory.RemoveFile(ingestFileName))
 	}
 	return nil
 }
@@ -323,14 +324,14 @@ func (database *database) measureTables() (int64, error) {
 
 // checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.
 func (database *database) checkSpace() error {
-	if err := database.directory.checkAvailableBytes(minCheckpointFreeBytes); err != nil {
+	if err := database.directory.CheckAvailableBytes(minCheckpointFreeBytes); err != nil {
 		return err
 	}
-	return database.directory.probeSpace(indexProbeName, minCheckpointFreeBytes)
+	return database.directory.ProbeSpace(indexProbeName, minCheckpointFreeBytes)
 }
 
 func (database *database) writeTable(path string, writeChanges func(set setFunction)) error {
-	file, err := database.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := database.directory.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -356,7 +357,7 @@ func (database *database) close() error {
 		if opened == nil {
 			return nil
 		}
-		if err := opened.Close(); !isOutOfSpace(err) { // Every checkpoint is already durable.
+		if err := opened.Close(); !volumedir.IsOutOfSpace(err) { // Every checkpoint is already durable.
 			return err
 		}
 		return nil

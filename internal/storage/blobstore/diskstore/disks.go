@@ -15,7 +15,7 @@ func (store *DiskStore) ListDisks() (disks []blobstore.Disk) {
 	for volumeIndex, volume := range set.volumes {
 		usage := set.measureClass(set.volumes[volumeIndex : volumeIndex+1])
 		disk := blobstore.Disk{
-			Directory: volume.path, Class: volume.Class, Failure: volume.checkHealthy(),
+			Directory: volume.Path, Class: volume.Class, Failure: volume.checkHealthy(),
 			AllocatedBytes: usage.AllocatedBytes, LimitBytes: usage.LimitBytes, AvailableBytes: usage.AvailableBytes,
 		}
 		if disk.Failure == nil {

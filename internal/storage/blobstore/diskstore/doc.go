@@ -8,7 +8,7 @@
 // Invariants:
 //
 //  1. A record enters the index, and is acknowledged, only after its fdatasync succeeded. Replay
-//     reads the disk, not the page cache (pagecache.go).
+//     reads the disk, not the page cache (volumedir/pagecache.go).
 //  2. A record's bytes are reclaimed only after the record that supersedes it is fsynced, and a
 //     segment is unlinked only after a checkpoint that has no use for it.
 //  3. All records of one video and kind are on one volume, and a tombstone is the video's only record

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // The payload of every dead record is erased in place, whichever operation made it dead. So a delete need not
@@ -57,7 +58,7 @@ func getPayloadRange(at position, recordBytes int64) byteRange {
 func (segment *segmentState) isCheaperToCompact() bool {
 	const (
 		erasuresPerCheckpoint = 64
-		copiedBytesPerErasure = pageBytes
+		copiedBytesPerErasure = volumedir.PageBytes
 	)
 	return int64(len(segment.deadRecords)) > erasuresPerCheckpoint+segment.LiveBytes/copiedBytesPerErasure
 }
@@ -66,10 +67,10 @@ func (segment *segmentState) isCheaperToCompact() bool {
 func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (err error) {
 	blobs := volume.index.listDeadBlobs()
 	if len(blobs) > 0 && volume.index.hasUnloggedDrops() {
-		_ = volume.markFiles(identityFileName) // Only findLostBlobs needs this mark, so its failure must not keep the space.
+		_ = volume.markFiles(volumedir.IdentityFileName) // Only findLostBlobs needs this mark, so its failure must not keep the space.
 	}
 	for _, dead := range blobs {
-		err = errors.Join(err, volume.files.removeFile(fileName{number: dead.blob, isBlob: true}))
+		err = errors.Join(err, volume.files.removeFile(volumedir.FileName{Number: dead.blob, IsBlob: true}))
 	}
 	if err == nil {
 		volume.index.forgetDeadBlobs(len(blobs))
@@ -150,11 +151,11 @@ func (volume *volume) eraseSegment(erasure *segmentErasure) error {
 	var ranges []byteRange
 	isComplete := true
 	if snapshot.needsScan() {
-		err := volume.withReopenedFile(fileName{number: number}, func(file *sharedFile) (err error) {
+		err := volume.withReopenedFile(volumedir.FileName{Number: number}, func(file *sharedFile) (err error) {
 			ranges, isComplete, err = volume.findDeadRanges(file, number, snapshot.segmentUsage)
 			return err
 		})
-		if err != nil && !errors.Is(err, errFileDamaged) {
+		if err != nil && !errors.Is(err, volumedir.ErrFileDamaged) {
 			return err
 		}
 		if isComplete = isComplete && err == nil; !isComplete {
@@ -213,7 +214,7 @@ func (volume *volume) findDeadRanges(file *sharedFile, number uint32, usage segm
 // zeroRange punches a hole, which frees the whole blocks of dead and zeroes the partial ones.
 // On a file system without holes it overwrites dead, and compaction frees the space.
 func zeroRange(file vfs.File, dead byteRange) error {
-	if punchHole(file.Fd(), dead.start, dead.end-dead.start) == nil {
+	if volumedir.PunchHole(file.Fd(), dead.start, dead.end-dead.start) == nil {
 		return nil
 	}
 	zeros := make([]byte, min(transferBytes, dead.end-dead.start))
@@ -243,7 +244,7 @@ func (store *DiskStore) HasBytes(id videoid.ID) (bool, error) {
 			return true, nil
 		}
 		if unscannedCount > 0 {
-			err = errors.Join(err, fmt.Errorf("dead bytes await a scan: directory=%q segmentCount=%d: %w", volume.path, unscannedCount, blobstore.ErrUnavailable))
+			err = errors.Join(err, fmt.Errorf("dead bytes await a scan: directory=%q segmentCount=%d: %w", volume.Path, unscannedCount, blobstore.ErrUnavailable))
 		}
 	}
 	return false, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A full disk can neither log a drop nor write a checkpoint until erasure has freed space. A restart in between loads an
@@ -43,7 +44,7 @@ func (marks *erasureMarks) recordMark(name string, isDurable bool) {
 
 // loadErasureMark records name if its file is marked.
 func (volume *volume) loadErasureMark(name string) (isMarked bool, err error) {
-	info, err := volume.fileSystem.Stat(volume.getPath(name))
+	info, err := volume.FileSystem.Stat(volume.GetPath(name))
 	if isMarked = err == nil && info.Mode()&fs.ModeSticky != 0; isMarked {
 		volume.marks.recordMark(name, false)
 	}
@@ -51,11 +52,11 @@ func (volume *volume) loadErasureMark(name string) (isMarked bool, err error) {
 }
 
 func (volume *volume) setErasureMark(name string, isMarked bool) error {
-	file, err := volume.openForUpdate(name)
+	file, err := volume.OpenForUpdate(name)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(file)
+	defer volumedir.CloseQuietly(file)
 	info, err := file.Stat()
 	if err != nil || file.Fd() == vfs.InvalidFd {
 		return err
@@ -96,7 +97,7 @@ func (volume *volume) markBeforeErasure(number uint32) error {
 
 // markSegment durably makes the next start verify a segment.
 func (volume *volume) markSegment(number uint32) error {
-	return volume.markFiles(identityFileName, fileName{number: number}.String())
+	return volume.markFiles(volumedir.IdentityFileName, volumedir.FileName{Number: number}.String())
 }
 
 func (volume *volume) markFiles(names ...string) error {
@@ -134,7 +135,7 @@ func (volume *volume) clearErasureMarks() {
 func (volume *volume) clearErasureMark(name string) {
 	volume.marks.mutex.Lock()
 	defer volume.marks.mutex.Unlock()
-	if volume.index.hasUnloggedDrops() || name == identityFileName && volume.removeFile(rollbackMarkerPath) != nil {
+	if volume.index.hasUnloggedDrops() || name == volumedir.IdentityFileName && volume.RemoveFile(rollbackMarkerPath) != nil {
 		return // A later round repeats it.
 	}
 	_ = volume.setErasureMark(name, false) // A mark that remains costs one verification.
@@ -144,12 +145,12 @@ func (volume *volume) clearErasureMark(name string) {
 // verifyMarkedSegments removes the erased records from the index, and adds the tombstones in place.
 func (replayer *replayer) verifyMarkedSegments(segments []uint32) error {
 	volume := replayer.volume
-	if isMarked, err := volume.loadErasureMark(identityFileName); !isMarked {
+	if isMarked, err := volume.loadErasureMark(volumedir.IdentityFileName); !isMarked {
 		return err
 	}
 	voidRanges := map[uint32][]byteRange{}
 	for _, number := range segments {
-		isMarked, err := volume.loadErasureMark(fileName{number: number}.String())
+		isMarked, err := volume.loadErasureMark(volumedir.FileName{Number: number}.String())
 		if isMarked {
 			err = replayer.dropErasedRecords(number, voidRanges)
 		}
@@ -166,7 +167,7 @@ func (replayer *replayer) verifyMarkedSegments(segments []uint32) error {
 // dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint. It adds each coalesced run to voidRanges.
 func (replayer *replayer) dropErasedRecords(number uint32, voidRanges map[uint32][]byteRange) error {
 	volume := replayer.volume
-	file, err := volume.files.openFile(fileName{number: number})
+	file, err := volume.files.openFile(volumedir.FileName{Number: number})
 	if err != nil {
 		return err
 	}

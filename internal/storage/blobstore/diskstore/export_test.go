@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
@@ -20,7 +21,7 @@ func (store *DiskStore) LocateRecord(key blobstore.Key) (path string, offset int
 	if err != nil {
 		panic(err)
 	}
-	return volume.getPath(fileName{number: record.Segment}.String()), int64(record.Offset)
+	return volume.GetPath(volumedir.FileName{Number: record.Segment}.String()), int64(record.Offset)
 }
 
 // WriteCheckpoints writes the checkpoint of every healthy volume.

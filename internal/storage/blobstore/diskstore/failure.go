@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxRebuildCount bounds the index rebuilds of a running store. After that, corruption is the disk's fault.
@@ -16,7 +17,7 @@ const maxAbandonedIndexCount = 64
 
 // startFailureHandler uses a goroutine, because a volume can fail under any lock.
 func (store *DiskStore) startFailureHandler(volume *volume, cause error) {
-	store.logger.Error("volume failed", "directory", volume.path, "error", cause)
+	store.logger.Error("volume failed", "directory", volume.Path, "error", cause)
 	store.lifecycleMutex.Lock()
 	defer store.lifecycleMutex.Unlock()
 	if store.isServing && slices.Contains(store.volumes.Load().volumes, volume) {
@@ -53,7 +54,7 @@ func (store *DiskStore) handleFailure(volume *volume) {
 }
 
 func isTransient(failure error) bool {
-	return isShortage(failure) || errors.Is(failure, errIndexShortage) || errors.Is(failure, blobstore.ErrStalled)
+	return volumedir.IsShortage(failure) || errors.Is(failure, errIndexShortage) || errors.Is(failure, blobstore.ErrStalled)
 }
 
 // recoverVolume closes a failed volume, and opens it again if its failure need not be permanent.
@@ -91,7 +92,7 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 func (store *DiskStore) joinAfterReplacement(volumeIndex int, failed *volume) {
 	spec := &store.specs[volumeIndex]
 	for store.sleepUnlessClosed(idleDelay) {
-		if !errors.Is(spec.checkExists(stateFileName), fs.ErrNotExist) {
+		if !errors.Is(spec.CheckExists(stateFileName), fs.ErrNotExist) {
 			continue
 		}
 		if current, _, err := spec.readCodec(); err == nil && (failed.codec == nil || *current != *failed.codec) {
@@ -105,12 +106,12 @@ func (store *DiskStore) joinAfterReplacement(volumeIndex int, failed *volume) {
 // the empty mount point.
 func (store *DiskStore) joinAfterMount(volumeIndex int) {
 	spec := &store.specs[volumeIndex]
-	for isMounted := false; !isMounted; isMounted = spec.checkExists(identityFileName) == nil {
+	for isMounted := false; !isMounted; isMounted = spec.CheckExists(volumedir.IdentityFileName) == nil {
 		if !store.sleepUnlessClosed(idleDelay) {
 			return
 		}
 	}
-	if spec.hasOriginalDocuments() || store.waitForRestore(volumeIndex) {
+	if hasOriginalDocuments(spec.Directory) || store.waitForRestore(volumeIndex) {
 		store.joinVolume(store.startOpening(volumeIndex, nil))
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
@@ -25,7 +27,7 @@ func (pebbleLogger) Errorf(string, ...any) {}
 func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
 	logger.database.fatalOnce.Do(func() {
 		logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexFatal, fmt.Sprintf(format, arguments...))
-		if slices.ContainsFunc(arguments, func(argument any) bool { err, _ := argument.(error); return isShortage(err) }) {
+		if slices.ContainsFunc(arguments, func(argument any) bool { err, _ := argument.(error); return volumedir.IsShortage(err) }) {
 			// The cause is not wrapped, because volume.handleError would then not fail the volume.
 			logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexShortage, fmt.Sprintf(format, arguments...))
 		}
@@ -63,7 +65,7 @@ type indexDirectory struct {
 // only for a table.
 func waitForResources[Result any](database *database, name string, call func() (Result, error)) (Result, error) {
 	for ; ; time.Sleep(resourceRetryInterval) {
-		if result, err := call(); !isOutOfResources(err) || strings.HasSuffix(name, tableSuffix) || database.isStopping() {
+		if result, err := call(); !volumedir.IsOutOfResources(err) || strings.HasSuffix(name, tableSuffix) || database.isStopping() {
 			return result, err
 		}
 	}
@@ -94,7 +96,7 @@ func (fileSystem indexFileSystem) Open(name string, options ...vfs.OpenOption) (
 // Create implements vfs.FS.
 func (fileSystem indexFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := waitForResources(fileSystem.logger.database, name, func() (vfs.File, error) { return fileSystem.FS.Create(name, category) })
-	if isOutOfSpace(err) {
+	if volumedir.IsOutOfSpace(err) {
 		fileSystem.logger.database.onError(err)
 		file, err = fileSystem.FS.Create(name, category)
 	}
@@ -112,7 +114,7 @@ type manifestFile struct {
 // Write implements vfs.File.
 func (file manifestFile) Write(data []byte) (int, error) {
 	writtenBytes, err := file.File.Write(slices.Clone(data)) // vfs.File may modify its argument.
-	if !isOutOfSpace(err) {
+	if !volumedir.IsOutOfSpace(err) {
 		return writtenBytes, err
 	}
 	file.database.onError(err)

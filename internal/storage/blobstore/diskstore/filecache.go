@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxOpenFileCount bounds the cached descriptors of one volume.
@@ -20,7 +21,7 @@ type fileCache struct {
 	volume *volume
 
 	mutex         sync.RWMutex
-	files         map[fileName]*sharedFile // nil once closed
+	files         map[volumedir.FileName]*sharedFile // nil once closed
 	evictionCount uint64
 }
 
@@ -46,7 +47,7 @@ func (file *sharedFile) release() {
 }
 
 // acquireFile returns a file that the caller releases.
-func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
+func (cache *fileCache) acquireFile(name volumedir.FileName) (*sharedFile, error) {
 	cache.mutex.RLock()
 	file, evictionCount := cache.files[name], cache.evictionCount
 	if file != nil {
@@ -62,7 +63,7 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 	}
 	// The first read after each write would update the inode. This fails, harmlessly, for another user's file.
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME)
-	if !name.isBlob {
+	if !name.IsBlob {
 		vfs.RandomReadsOption.Apply(file.File) // In a segment, the kernel's read-ahead would fetch other videos.
 		file.hasRandomAccess = true
 		file.isOnTmpfs = diskmonitor.IsOnTmpfs(file.Fd())
@@ -79,13 +80,13 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 }
 
 // openFile bypasses the cache, and so notices a file that was deleted or replaced.
-func (cache *fileCache) openFile(name fileName) (*sharedFile, error) {
-	path := cache.volume.getPath(name.String())
-	opened, err := cache.volume.fileSystem.Open(path)
+func (cache *fileCache) openFile(name volumedir.FileName) (*sharedFile, error) {
+	path := cache.volume.GetPath(name.String())
+	opened, err := cache.volume.FileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.volume.badSectors}, volume: cache.volume, number: name.number}
+	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.volume.badSectors}, volume: cache.volume, number: name.Number}
 	file.referenceCount.Store(1)
 	return file, nil
 }
@@ -100,9 +101,9 @@ func (cache *fileCache) makeRoom() {
 	}
 }
 
-// removeFile unlinks a file. Its space returns when the last reader releases it.
-func (cache *fileCache) removeFile(name fileName) error {
-	err := cache.volume.removeFile(name.String())
+// RemoveFile unlinks a file. Its space returns when the last reader releases it.
+func (cache *fileCache) removeFile(name volumedir.FileName) error {
+	err := cache.volume.RemoveFile(name.String())
 	if err == nil {
 		cache.volume.knownFiles.deleteFile(name)
 	}
@@ -124,4 +125,8 @@ func (cache *fileCache) close() {
 		file.release()
 	}
 	cache.files = nil
+}
+
+func (volume *volume) wrapFile(file vfs.File, name volumedir.FileName) *checkedFile {
+	return &checkedFile{file, volume.GetPath(name.String()), volume.badSectors}
 }

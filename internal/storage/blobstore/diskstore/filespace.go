@@ -45,7 +45,7 @@ func (store *DiskStore) CheckFileBytes(directory string, byteCount int64) error 
 func (store *DiskStore) measureDirectory(directory string) (*volume, freeSpace, error) {
 	set := store.volumes.Load()
 	for _, volume := range set.listHealthy() {
-		if volume.path != directory {
+		if volume.Path != directory {
 			continue
 		}
 		if err := volume.monitor.CheckWrites(); err != nil {

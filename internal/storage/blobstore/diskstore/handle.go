@@ -14,14 +14,14 @@ import (
 
 // openHandle makes every later operation of the volume reach the directory that its path leads to now.
 func (volume *volume) openHandle() error {
-	handle, err := diskhandle.Open(volume.baseFileSystem, volume.path)
+	handle, err := diskhandle.Open(volume.baseFileSystem, volume.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return blobstore.ErrUnformatted
 	} else if err != nil {
 		return err
 	}
-	volume.handle, volume.route = handle, handle.RoutePath
-	volume.fileSystem = volume.wrapFileSystem(volume.route)
+	volume.handle, volume.Route = handle, handle.RoutePath
+	volume.FileSystem = volume.wrapFileSystem(volume.Route)
 	return nil
 }
 
@@ -44,7 +44,7 @@ func (store *DiskStore) GetFileSystem() vfs.FS {
 	return diskhandle.Router(func(path string, use func(vfs.FS, string) error) error {
 		var innermost *volume
 		for _, volume := range store.volumes.Load().volumes {
-			if strings.HasPrefix(path+"/", volume.path+"/") && (innermost == nil || len(volume.path) > len(innermost.path)) {
+			if strings.HasPrefix(path+"/", volume.Path+"/") && (innermost == nil || len(volume.Path) > len(innermost.Path)) {
 				innermost = volume
 			}
 		}
@@ -54,6 +54,6 @@ func (store *DiskStore) GetFileSystem() vfs.FS {
 		if !innermost.isHealthy() {
 			return innermost.newAbandonedError()
 		}
-		return use(innermost.fileSystem, path)
+		return use(innermost.FileSystem, path)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A delete takes space before it frees any, and a small record frees a page only after its live neighbors have moved.
@@ -24,7 +25,7 @@ const (
 	maxReclamationWait       = 2 * time.Second
 	reclamationWaitBackoff   = 10 * time.Second
 	reclamationRetryInterval = 20 * time.Millisecond
-	maxRetriedTombstoneCount = pageBytes / headerBytes
+	maxRetriedTombstoneCount = volumedir.PageBytes / headerBytes
 
 	// indexEntryBytes estimates the size of an entry in a table of the index.
 	indexEntryBytes = 110
@@ -62,12 +63,12 @@ func (volume *volume) hasFullBallast() bool {
 }
 
 func (volume *volume) hasSpaceOnlyForTombstones() bool {
-	return volume.checkAvailableBytes(volume.getTombstoneHeadroomBytes()) != nil
+	return volume.CheckAvailableBytes(volume.getTombstoneHeadroomBytes()) != nil
 }
 
 // isBlockingTombstones reports a volume whose tombstones have reached the relocation headroom, or soon will.
 func (volume *volume) isBlockingTombstones() bool {
-	return !volume.hasFullBallast() && volume.checkAvailableBytes(volume.getRelocationHeadroomBytes()+2*pageBytes) != nil
+	return !volume.hasFullBallast() && volume.CheckAvailableBytes(volume.getRelocationHeadroomBytes()+2*volumedir.PageBytes) != nil
 }
 
 func isTombstoneWrite(op *operation) bool {
@@ -76,7 +77,7 @@ func isTombstoneWrite(op *operation) bool {
 
 // freesPage reports a tombstone whose video has a record on the volume that frees a page without any relocation.
 func freesPage(op *operation) bool {
-	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old location) bool { return old.blob != 0 || old.payloadBytes >= 2*pageBytes })
+	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old location) bool { return old.blob != 0 || old.payloadBytes >= 2*volumedir.PageBytes })
 }
 
 func makesGarbage(op *operation) bool { return isTombstoneWrite(op) && len(*op.entry) > 0 }
@@ -92,14 +93,14 @@ func (volume *volume) leavesHeadroom(operations []*operation, pendingBytes int64
 	case !slices.ContainsFunc(operations, isTombstoneWrite):
 		return !volume.hasSpaceOnlyForTombstones()
 	case volume.canOverwriteRecords() && slices.ContainsFunc(operations, makesGarbage): // A refused one is written in place.
-		return volume.checkAvailableBytes(max(headroomBytes, minStepwiseRelocationBytes)+pendingBytes) == nil
-	case headroomBytes < 2*pageBytes || !volume.maintenance.isStarted(): // No relocation could use the headroom.
+		return volume.CheckAvailableBytes(max(headroomBytes, minStepwiseRelocationBytes)+pendingBytes) == nil
+	case headroomBytes < 2*volumedir.PageBytes || !volume.maintenance.isStarted(): // No relocation could use the headroom.
 		return true
 	case slices.ContainsFunc(operations, makesGarbage):
-		return volume.checkAvailableBytes(headroomBytes+pendingBytes) == nil ||
+		return volume.CheckAvailableBytes(headroomBytes+pendingBytes) == nil ||
 			len(operations) <= maxRetriedTombstoneCount && volume.space.headroom.isAvailable.Swap(false)
 	case slices.ContainsFunc(operations, isDelete): // It frees nothing here, so it leaves some space to those that do.
-		return volume.checkAvailableBytes(headroomBytes*5/4+pendingBytes) == nil
+		return volume.CheckAvailableBytes(headroomBytes*5/4+pendingBytes) == nil
 	default: // The uploads that a full cluster refuses never end.
 		return !volume.hasSpaceOnlyForTombstones()
 	}
@@ -190,7 +191,7 @@ func (volume *volume) checkCheckpointSpace(copiedBytes int64) (canMerge bool, er
 	liveBytes := (2*counts[blobstore.KindReplica] + max(counts[blobstore.KindFragment], counts[blobstore.KindCommitMarker]) + counts[blobstore.KindTombstone]) * indexEntryBytes
 	tableBytes := min(usage.tailRecordCount*indexEntryBytes, liveBytes)
 	requiredBytes := copiedBytes + tableBytes + volume.getTombstoneHeadroomBytes()
-	mergeErr := volume.checkAvailableBytes(requiredBytes + min(liveBytes, maxIndexMergeBytes))
+	mergeErr := volume.CheckAvailableBytes(requiredBytes + min(liveBytes, maxIndexMergeBytes))
 	if mergeErr == nil {
 		return true, nil
 	}
@@ -201,5 +202,5 @@ func (volume *volume) checkCheckpointSpace(copiedBytes int64) (canMerge bool, er
 	if storedBytes+tableBytes > liveBytes*5/4+minCheckpointFreeBytes {
 		return false, fmt.Errorf("%w: %s", errNoMergeSpace, mergeErr.Error()) // Its ENOSPC would release the ballast.
 	}
-	return false, volume.checkAvailableBytes(requiredBytes)
+	return false, volume.CheckAvailableBytes(requiredBytes)
 }

@@ -16,12 +16,11 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
-	identityFileName = "IDENTITY"
-	lockFileName     = "LOCK"
-	formatVersion    = 1 // Of the index.
+	formatVersion = 1 // Of the index.
 
 	classFast     = "fast"
 	classCapacity = "capacity"
@@ -42,11 +41,11 @@ type owner struct {
 
 // volumeSpec is the configuration of one volume.
 type volumeSpec struct {
-	directory
+	volumedir.Directory
 	owner
 	baseFileSystem vfs.FS
-	wrapFileSystem func(vfs.FS) vfs.FS  // makes directory.fileSystem from directory.route
-	monitor        *diskmonitor.Monitor // of directory.fileSystem
+	wrapFileSystem func(vfs.FS) vfs.FS  // makes directory.FileSystem from directory.route
+	monitor        *diskmonitor.Monitor // of directory.FileSystem
 	diskQueue      *diskqueue.Scheduler
 	limitBytes     int64 // 0: the size of the file system
 	readProbe      *diskProbe
@@ -61,7 +60,7 @@ type volumeSpec struct {
 func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 	fileSystem := options.FileSystem
 	if fileSystem == nil || fileSystem == vfs.Default {
-		fileSystem = hostFileSystem{vfs.Default}
+		fileSystem = volumedir.HostFileSystem{FS: vfs.Default}
 	}
 	routeByPath := func(path string, use func(vfs.FS, string) error) error { return use(fileSystem, path) }
 	var specs []volumeSpec
@@ -76,11 +75,11 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 		spec := volumeSpec{
 			baseFileSystem: fileSystem, wrapFileSystem: wrapFileSystem,
 			monitor: monitor, diskQueue: diskqueue.NewScheduler(),
-			readProbe: &diskProbe{page: newAlignedPage()}, writeProbe: &diskProbe{page: make([]byte, pageBytes)},
-			directory: directory{wrapFileSystem(fileSystem), filepath.Clean(path), routeByPath},
+			readProbe: &diskProbe{page: newAlignedPage()}, writeProbe: &diskProbe{page: make([]byte, volumedir.PageBytes)},
+			Directory: volumedir.Directory{FileSystem: wrapFileSystem(fileSystem), Path: filepath.Clean(path), Route: routeByPath},
 			owner:     owner{options.ClusterID, options.NodeName, classCapacity},
 		}
-		if path == "" || slices.ContainsFunc(specs, func(other volumeSpec) bool { return other.path == spec.path }) {
+		if path == "" || slices.ContainsFunc(specs, func(other volumeSpec) bool { return other.Path == spec.Path }) {
 			return nil, fmt.Errorf("%w: directory=%q is empty or listed twice", blobstore.ErrInvalid, path)
 		}
 		classLimitBytes, classVolumeCount := options.CapacityLimitBytes, len(options.CapacityDirectories)
@@ -109,12 +108,12 @@ func CheckDirectories(options Options) error {
 	specs, err := options.listVolumeSpecs()
 	infos := make([]fs.FileInfo, len(specs))
 	for index, spec := range specs {
-		info, statErr := os.Stat(spec.path)
+		info, statErr := os.Stat(spec.Path)
 		if statErr != nil {
 			continue
 		}
 		if first := slices.IndexFunc(infos, func(other fs.FileInfo) bool { return os.SameFile(info, other) }); first >= 0 {
-			return fmt.Errorf("%w: directory=%q and directory=%q are the same directory", blobstore.ErrInvalid, specs[first].path, spec.path)
+			return fmt.Errorf("%w: directory=%q and directory=%q are the same directory", blobstore.ErrInvalid, specs[first].Path, spec.Path)
 		}
 		infos[index] = info
 	}
@@ -128,7 +127,7 @@ func Format(options Options) (formattedCount int, err error) {
 	for _, spec := range specs {
 		isFormatted, formatErr := spec.formatIfEmpty(&options)
 		if formatErr != nil {
-			err = errors.Join(err, fmt.Errorf("format volume: directory=%q: %w", spec.path, formatErr))
+			err = errors.Join(err, fmt.Errorf("format volume: directory=%q: %w", spec.Path, formatErr))
 		} else if isFormatted {
 			formattedCount++
 		}
@@ -137,25 +136,25 @@ func Format(options Options) (formattedCount int, err error) {
 }
 
 func (spec *volumeSpec) formatIfEmpty(options *Options) (isFormatted bool, err error) {
-	if err := spec.createDurably(); err != nil {
+	if err := spec.CreateDurably(); err != nil {
 		return false, err
 	}
-	names, err := spec.fileSystem.List(spec.path)
-	if err != nil || slices.Contains(names, identityFileName) {
+	names, err := spec.FileSystem.List(spec.Path)
+	if err != nil || slices.Contains(names, volumedir.IdentityFileName) {
 		return false, err
 	}
 	for _, name := range names {
-		if name != "lost+found" && name != identityFileName+temporarySuffix {
+		if name != "lost+found" && name != volumedir.IdentityFileName+volumedir.TemporarySuffix {
 			return false, fmt.Errorf("%w and not empty: it contains %q", blobstore.ErrUnformatted, name)
 		}
 	}
-	if err := checkFileSystemType(spec.path); err != nil && !options.AllowsAnyFileSystem {
+	if err := volumedir.CheckFileSystemType(spec.Path); err != nil && !options.AllowsAnyFileSystem {
 		return false, err
 	}
 	document := identity{owner: spec.owner, Secret: make([]byte, secretBytes)}
 	document.FormatVersion = cmp.Or(options.FormatVersion, clustermap.NewestFormatVersion)
 	_, _ = rand.Read(document.Secret) // crypto/rand.Read never fails.
-	return true, spec.writeDocument(identityFileName, document)
+	return true, spec.WriteDocument(volumedir.IdentityFileName, document)
 }
 
 // CountFormatted returns the number of directories that have an identity file, whoever owns it.
@@ -163,7 +162,7 @@ func CountFormatted(options Options) (int, error) {
 	specs, err := options.listVolumeSpecs()
 	formattedCount := 0
 	for _, spec := range specs {
-		if statErr := spec.checkExists(identityFileName); statErr == nil {
+		if statErr := spec.CheckExists(volumedir.IdentityFileName); statErr == nil {
 			formattedCount++
 		} else if !errors.Is(statErr, fs.ErrNotExist) {
 			err = errors.Join(err, statErr)
@@ -180,14 +179,14 @@ func CheckIdentities(options Options) error {
 		if identityErr == nil {
 			return nil
 		}
-		err = errors.Join(err, fmt.Errorf("directory=%q: %w", spec.path, identityErr))
+		err = errors.Join(err, fmt.Errorf("directory=%q: %w", spec.Path, identityErr))
 	}
 	return err
 }
 
 // readCodec verifies the volume's identity, and also returns its format version.
 func (spec *volumeSpec) readCodec() (*codec, clustermap.FormatVersion, error) {
-	document, _, err := spec.readIdentity()
+	document, _, err := readIdentity(spec.Directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, 0, blobstore.ErrUnformatted

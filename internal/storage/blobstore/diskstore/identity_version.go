@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // The identity file has the clustermap.FormatVersion that a release must support to open the volume. Every release
@@ -31,7 +32,7 @@ func (store *DiskStore) RaiseFormatVersion(version clustermap.FormatVersion) err
 			continue
 		}
 		if raiseErr := volume.raiseIdentityUnlessStalled(version); raiseErr != nil {
-			err = errors.Join(err, fmt.Errorf("raise formatVersion=%d: directory=%q: %w", version, volume.path, raiseErr))
+			err = errors.Join(err, fmt.Errorf("raise formatVersion=%d: directory=%q: %w", version, volume.Path, raiseErr))
 		} else {
 			volume.raisedFormatVersion = version
 			volume.storedFormatVersion.Store(max(volume.storedFormatVersion.Load(), uint32(version)))
@@ -45,10 +46,10 @@ func (volume *volume) raiseIdentityUnlessStalled(version clustermap.FormatVersio
 	var raiseErr error
 	done := volume.identityWriter.Submit(func() {
 		raiseErr = volume.runInterruptibly(func() error {
-			err := volume.raiseIdentity(version)
-			if isOutOfSpace(err) { // The backup needs one page, and a volume without free space accepts deletes only after the raise.
+			err := raiseIdentity(volume.Directory, version)
+			if volumedir.IsOutOfSpace(err) { // The backup needs one page, and a volume without free space accepts deletes only after the raise.
 				volume.releaseBallast()
-				err = cmp.Or(volume.removeFile(probeFileName), volume.syncEntries(), volume.raiseIdentity(version))
+				err = cmp.Or(volume.RemoveFile(probeFileName), volume.SyncEntries(), raiseIdentity(volume.Directory, version))
 			}
 			return err
 		})
@@ -59,31 +60,31 @@ func (volume *volume) raiseIdentityUnlessStalled(version clustermap.FormatVersio
 	return raiseErr
 }
 
-func (directory directory) raiseIdentity(version clustermap.FormatVersion) error {
-	document, line, err := directory.readIdentity()
+func raiseIdentity(directory volumedir.Directory, version clustermap.FormatVersion) error {
+	document, line, err := readIdentity(directory)
 	if err != nil {
 		return err
 	}
-	isInterrupted := directory.checkExists(identityBackupName) == nil
+	isInterrupted := directory.CheckExists(identityBackupName) == nil
 	if document.FormatVersion >= version && !isInterrupted {
 		return nil
 	}
-	if err := directory.writeDocument(identityBackupName, identityBackup{Line: line}); err != nil {
+	if err := directory.WriteDocument(identityBackupName, identityBackup{Line: line}); err != nil {
 		return err
 	}
 	// Nothing else changes, so the new content covers all of the old one.
 	const field = `"format_version":%d,`
 	oldField := fmt.Appendf(nil, field, document.FormatVersion)
 	line = bytes.Replace(line, oldField, fmt.Appendf(nil, field, max(version, document.FormatVersion)), 1)
-	file, err := directory.openForUpdate(identityFileName)
+	file, err := directory.OpenForUpdate(volumedir.IdentityFileName)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(fmt.Appendf(nil, "%s\n%s", line, formatChecksumLine(line)), 0)
+	_, err = file.WriteAt(fmt.Appendf(nil, "%s\n%s", line, volumedir.FormatChecksumLine(line)), 0)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return directory.removeFile(identityBackupName)
+	return directory.RemoveFile(identityBackupName)
 }
 
 // identityBackup is the document under identityBackupName.
@@ -92,14 +93,14 @@ type identityBackup struct {
 }
 
 // readIdentity also returns the document's encoded form.
-func (directory directory) readIdentity() (document identity, line json.RawMessage, err error) {
-	err = directory.readDocument(identityFileName, &line)
+func readIdentity(directory volumedir.Directory) (document identity, line json.RawMessage, err error) {
+	err = directory.ReadDocument(volumedir.IdentityFileName, &line)
 	if errors.Is(err, blobstore.ErrCorrupt) {
 		var backup identityBackup
-		if directory.readDocument(identityBackupName, &backup) == nil {
+		if directory.ReadDocument(identityBackupName, &backup) == nil {
 			line, err = backup.Line, nil
 		} else { // A concurrent raise may have ended between the two reads.
-			err = directory.readDocument(identityFileName, &line)
+			err = directory.ReadDocument(volumedir.IdentityFileName, &line)
 		}
 	}
 	if err == nil {

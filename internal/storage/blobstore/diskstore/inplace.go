@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A tombstone that no volume can append overwrites the header of a live record of its own video, which allocates nothing.
@@ -102,15 +103,15 @@ func (log *segmentLog) overwriteDurably(number uint32, operations []*operation) 
 
 // overwriteHeaders writes nothing unless each position has a header of the tombstone's video.
 func (volume *volume) overwriteHeaders(number uint32, tombstones []scannedRecord) error {
-	file, err := volume.openForUpdate(fileName{number: number}.String())
+	file, err := volume.OpenForUpdate(volumedir.FileName{Number: number}.String())
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(file)
+	defer volumedir.CloseQuietly(file)
 	if file.Fd() == vfs.InvalidFd {
 		return errNoErasureMark
 	}
-	reader := volume.wrapFile(file, fileName{number: number})
+	reader := volume.wrapFile(file, volumedir.FileName{Number: number})
 	for index := range tombstones {
 		tombstone := &tombstones[index]
 		replaced, err := volume.codec.readHeader(reader, tombstone.at)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // callInterruptibly runs call, which does I/O on volume, on another goroutine, and abandons it if the volume fails.
@@ -49,12 +50,12 @@ func (volume *volume) waitForAbandonedCalls() {
 // closeFile closes a file of the volume once no abandoned call can use it.
 func (volume *volume) closeFile(file io.Closer) {
 	if volume.isHealthy() {
-		closeQuietly(file)
+		volumedir.CloseQuietly(file)
 		return
 	}
 	go func() {
 		volume.waitForAbandonedCalls()
-		closeQuietly(file)
+		volumedir.CloseQuietly(file)
 	}()
 }
 

@@ -143,7 +143,7 @@ func (volumes volumeList) GetDigests(group uint32, kind blobstore.Kind) (digests
 // ListHealthyDirectories returns the directories of the volumes that are serving.
 func (store *DiskStore) ListHealthyDirectories() (paths []string) {
 	for _, volume := range store.volumes.Load().listHealthy() {
-		paths = append(paths, volume.path)
+		paths = append(paths, volume.Path)
 	}
 	return paths
 }

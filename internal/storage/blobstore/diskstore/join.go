@@ -31,13 +31,13 @@ func (store *DiskStore) joinVolume(opened *opening) {
 	for volume.isHealthy() && !store.isClosed.Load() {
 		err := store.attachVolume(opened)
 		if err == nil {
-			store.logger.Info("the volume has returned to service", "directory", volume.path)
+			store.logger.Info("the volume has returned to service", "directory", volume.Path)
 			store.options.OnVolumeChange()
 			store.repairValueFiles()
 			return
 		}
 		if !store.isClosed.Load() {
-			store.logger.Warn("the volume cannot return to service yet", "directory", volume.path, "error", err)
+			store.logger.Warn("the volume cannot return to service yet", "directory", volume.Path, "error", err)
 			time.Sleep(reclaimDelay)
 		}
 	}

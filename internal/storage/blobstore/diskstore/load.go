@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxLoadGapBytes is the distance up to which a hard disk reads the bytes between two ranges sooner than it seeks.
@@ -70,7 +71,7 @@ func (volume *volume) loadRange(loaded segmentRange, class diskqueue.Class) {
 	if volume.checkReadable() != nil {
 		return
 	}
-	file, err := volume.files.acquireFile(fileName{number: loaded.segment})
+	file, err := volume.files.acquireFile(volumedir.FileName{Number: loaded.segment})
 	if err != nil {
 		return
 	}

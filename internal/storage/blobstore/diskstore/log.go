@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxWriteBytes bounds the buffer of a commit. It holds the fragment of a mean video.
@@ -139,7 +140,7 @@ func (log *segmentLog) commitBatch(batch []*operation) {
 	log.commitCount.Add(1)
 	for batch = log.commitOverwrites(batch); len(batch) > 0; {
 		committedCount, err := log.appendDurably(batch)
-		if errors.Is(err, errFileDamaged) {
+		if errors.Is(err, volumedir.ErrFileDamaged) {
 			committedCount, err = log.appendDurably(batch)
 		}
 		if err != nil {
@@ -173,7 +174,7 @@ func (log *segmentLog) appendDurably(batch []*operation) (committedCount int, er
 		end += op.getRecordBytes()
 	}
 	switch err := log.writeRecords(batch[:committedCount], end-int64(log.end.Offset)); {
-	case errors.Is(err, errFileDamaged):
+	case errors.Is(err, volumedir.ErrFileDamaged):
 		log.closeSegment()
 		log.volume.markSegmentDamaged(log.end.Segment)
 		return 0, err
@@ -190,22 +191,22 @@ func (log *segmentLog) prepareSegment() error {
 		return err
 	}
 	log.closeSegment()
-	name := fileName{number: volume.index.allocateFile()}
+	name := volumedir.FileName{Number: volume.index.allocateFile()}
 	file, err := callInterruptibly(volume, func() (vfs.File, error) { return volume.createSegmentFile(name) })
 	if err != nil {
 		return err
 	}
-	log.file, log.path, log.end = volume.wrapFile(file, name), volume.getPath(name.String()), position{Segment: name.number}
+	log.file, log.path, log.end = volume.wrapFile(file, name), volume.GetPath(name.String()), position{Segment: name.Number}
 	return nil
 }
 
-func (volume *volume) createSegmentFile(name fileName) (vfs.File, error) {
+func (volume *volume) createSegmentFile(name volumedir.FileName) (vfs.File, error) {
 	file, err := volume.createDataFile(name)
 	if err != nil {
 		return nil, err
 	}
-	if err := volume.syncEntries(); err != nil {
-		return nil, errors.Join(err, file.Close(), volume.removeFile(name.String()))
+	if err := volume.SyncEntries(); err != nil {
+		return nil, errors.Join(err, file.Close(), volume.RemoveFile(name.String()))
 	}
 	return file, nil
 }
@@ -241,7 +242,7 @@ func (log *segmentLog) writeRecords(operations []*operation, totalBytes int64) e
 	return err
 }
 
-// writeAndSync returns errFileDamaged for an unlinked file, whose writes succeed but are not durable.
+// writeAndSync returns ErrFileDamaged for an unlinked file, whose writes succeed but are not durable.
 func (volume *volume) writeAndSync(file vfs.File, path string, data []byte, offset int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
@@ -258,7 +259,7 @@ func (volume *volume) writeAndSync(file vfs.File, path string, data []byte, offs
 	if err := fsutil.RetryOnEINTR(func() error { return syscall.Fstat(int(file.Fd()), &status) }); err != nil || status.Nlink > 0 {
 		return err
 	}
-	return fmt.Errorf("path=%q: %w", path, errFileDamaged)
+	return fmt.Errorf("path=%q: %w", path, volumedir.ErrFileDamaged)
 }
 
 // writeInterruptibly may keep using data after an error.
@@ -270,7 +271,7 @@ func (volume *volume) writeInterruptibly(file vfs.File, data []byte, offset int6
 // undoWrite removes a write for which the write or its fdatasync lacked space. Otherwise the next replay would
 // apply a refused drop, and remove a record that a later Put has found already stored and acknowledged.
 func (log *segmentLog) undoWrite(writeErr error) error {
-	if !isOutOfSpace(writeErr) {
+	if !volumedir.IsOutOfSpace(writeErr) {
 		return log.volume.markFailed(writeErr)
 	}
 	info, err := log.file.Stat()
@@ -290,7 +291,7 @@ func (log *segmentLog) syncTruncation() error {
 	if number == 0 {
 		return nil
 	}
-	file, err := log.volume.openForUpdate(fileName{number: number}.String())
+	file, err := log.volume.OpenForUpdate(volumedir.FileName{Number: number}.String())
 	if err == nil {
 		err = errors.Join(file.SyncData(), file.Close())
 	}

@@ -166,7 +166,7 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	case err != nil:
 		if now.Sub(timer.lastWarningAt) >= idleDelay { // Refused tombstones request rounds far more often.
 			timer.lastWarningAt = now
-			store.logger.Warn("storage maintenance will be retried", "directory", volume.path, "error", err)
+			store.logger.Warn("storage maintenance will be retried", "directory", volume.Path, "error", err)
 		}
 		timer.requestRun(idleDelay)
 	default:

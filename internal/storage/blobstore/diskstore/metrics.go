@@ -77,7 +77,7 @@ func (metrics *metrics) addQueueMetrics(spec volumeSpec) {
 	if spec.Class != classCapacity {
 		return
 	}
-	directory := strings.ToValidUTF8(spec.path, "?")
+	directory := strings.ToValidUTF8(spec.Path, "?")
 	metrics.collectors = append(metrics.collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_disk_backlog_seconds", Help: "Disk time of the clients' waiting requests.",
 		ConstLabels: prometheus.Labels{"directory": directory},

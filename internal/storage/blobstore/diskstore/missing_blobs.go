@@ -3,6 +3,7 @@ package diskstore
 import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A blob is durable before its link record, and is unlinked only after its replica has left the index. The removal is then
@@ -32,11 +33,11 @@ func (replayer *replayer) findLostBlobs() {
 			missingIDs = append(missingIDs, id)
 		}
 	}
-	switch _, isMarked := volume.marks.isDurable[identityFileName]; {
+	switch _, isMarked := volume.marks.isDurable[volumedir.IdentityFileName]; {
 	case len(missingIDs) == 0:
 	case isMarked:
 		volume.index.requireErasureMarks() // Until the next checkpoint, a replay meets the same link records.
-	case volume.checkExists(ballastFileName) == nil: // Otherwise the disk was full, and release 0.5.0 set no mark for blobs.
+	case volume.CheckExists(ballastFileName) == nil: // Otherwise the disk was full, and release 0.5.0 set no mark for blobs.
 		replayer.lostBlobIDs = missingIDs
 	}
 }

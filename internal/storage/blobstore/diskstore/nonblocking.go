@@ -4,6 +4,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // These reads run on event loops. They wait for no lock and no disk, open no file, and change nothing, so they leave
@@ -95,7 +96,7 @@ func (index *index) tryFindRecord(key *blobstore.Key, profile uint32) (record lo
 }
 
 // tryReadParts holds the mutex instead of a reference, because the release of the last one closes the file.
-func (cache *fileCache) tryReadParts(name fileName, parts [][]byte, offset int64) (isRead bool) {
+func (cache *fileCache) tryReadParts(name volumedir.FileName, parts [][]byte, offset int64) (isRead bool) {
 	if !cache.mutex.TryRLock() {
 		return false
 	}

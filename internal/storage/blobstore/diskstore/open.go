@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // opening is a volume that a goroutine opens.
@@ -46,10 +47,10 @@ func (store *DiskStore) startOpening(volumeIndex int, indexErr error) *opening {
 		err := open()
 		// A second fsync leaves no dirty page, and the eviction that follows it drops those that the first one lost.
 		full := started.volume
-		if isOutOfSpace(err) && full.lock != nil && errors.Join(full.removeFile(ballastFileName), full.close()) == nil {
+		if volumedir.IsOutOfSpace(err) && full.lock != nil && errors.Join(full.RemoveFile(ballastFileName), full.close()) == nil {
 			err = open()
 		}
-		logger := store.logger.With("directory", started.volume.path)
+		logger := store.logger.With("directory", started.volume.Path)
 		if err != nil {
 			_ = errors.Join(started.volume.markFailed(err), started.volume.close()) // The failure is logged and stays in the volume.
 			started.volume.erasureDueSince.Store(&time.Time{})                      // It may have failed long before this process started.
@@ -112,7 +113,7 @@ func (store *DiskStore) openVolumes() (late []*opening, err error) {
 			set.volumes[current.volumeIndex], opened = current.volume, append(opened, current)
 		} else {
 			store.logger.Warn("the store starts without a volume that is still opening",
-				"directory", store.specs[current.volumeIndex].path)
+				"directory", store.specs[current.volumeIndex].Path)
 			postpone(current)
 		}
 	}

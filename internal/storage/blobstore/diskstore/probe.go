@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
@@ -72,16 +71,18 @@ func (volume *volume) runProbe(probe *diskProbe, operation func(page []byte)) {
 	}
 }
 
-func newAlignedPage() []byte { return alignToPage(make([]byte, 2*pageBytes))[:pageBytes] }
+func newAlignedPage() []byte {
+	return volumedir.AlignToPage(make([]byte, 2*volumedir.PageBytes))[:volumedir.PageBytes]
+}
 
 // probeRead fails the volume only if its identity file is unreadable too, twice. One segment may have a bad
 // sector, or may just have been compacted.
 func (volume *volume) probeRead(page []byte) {
-	name, offset := identityFileName, int64(0)
+	name, offset := volumedir.IdentityFileName, int64(0)
 	if number, sizeBytes := volume.index.drawSegment(); sizeBytes > 0 {
-		name, offset = fileName{number: number}.String(), rand.N(sizeBytes) // A random position misses the drive's own cache.
+		name, offset = volumedir.FileName{Number: number}.String(), rand.N(sizeBytes) // A random position misses the drive's own cache.
 	}
-	if volume.readPageDirectly(name, offset, page) != nil && volume.badSectors.probeDisk() != nil {
+	if volume.ReadPageDirectly(name, offset, page) != nil && volume.badSectors.probeDisk() != nil {
 		if err := volume.badSectors.probeDisk(); err != nil {
 			_ = volume.handleError(fmt.Errorf("probe the disk: %w", err)) // It is logged.
 		}
@@ -91,23 +92,23 @@ func (volume *volume) probeRead(page []byte) {
 // probeWrite fails the volume if the write also fails in a new file, because the old one may have a bad sector. It leaves
 // a shortage to the next write of a record.
 func (volume *volume) probeWrite(page []byte) {
-	if volume.checkExists(identityFileName) != nil || volume.space.ballast.isReleased.Load() {
+	if volume.CheckExists(volumedir.IdentityFileName) != nil || volume.space.ballast.isReleased.Load() {
 		return // A wiped directory stays untouched, and the ballast's space is for deletes.
 	}
-	if err := volume.writeProbeFile(page); err == nil || isShortage(err) {
+	if err := volume.writeProbeFile(page); err == nil || volumedir.IsShortage(err) {
 		return
 	}
-	if err := errors.Join(volume.removeFile(probeFileName), volume.writeProbeFile(page)); err != nil && !isShortage(err) {
+	if err := errors.Join(volume.RemoveFile(probeFileName), volume.writeProbeFile(page)); err != nil && !volumedir.IsShortage(err) {
 		_ = volume.markFailed(fmt.Errorf("probe the disk with a write: %w", err)) // It is logged.
 	}
 }
 
 func (volume *volume) writeProbeFile(page []byte) error {
-	file, err := volume.fileSystem.OpenReadWrite(volume.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+	file, err := volume.FileSystem.OpenReadWrite(volume.GetPath(probeFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(file)
+	defer volumedir.CloseQuietly(file)
 	if _, err := file.WriteAt(page, 0); err != nil {
 		return err
 	}
@@ -124,21 +125,4 @@ func (index *index) drawSegment() (number uint32, sizeBytes int64) {
 		}
 	}
 	return 0, 0
-}
-
-// readPageDirectly reads, past the page cache, the first page from offset on that is not a hole.
-func (directory directory) readPageDirectly(name string, offset int64, page []byte) error {
-	file, err := directory.fileSystem.Open(directory.getPath(name))
-	if err != nil {
-		return err
-	}
-	defer closeQuietly(file)
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)                 // Only a file system without a disk refuses it.
-		_, _ = unix.Seek(int(descriptor), offset/pageBytes*pageBytes, unix.SEEK_DATA) // If only holes follow, it stays at 0.
-	}
-	if _, err := file.Read(page); !errors.Is(err, io.EOF) {
-		return err
-	}
-	return nil
 }

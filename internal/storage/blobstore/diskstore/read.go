@@ -43,7 +43,7 @@ func (store *DiskStore) withRecord(key *blobstore.Key, read func(*volume, locati
 		if readErr == nil || !errors.Is(readErr, blobstore.ErrCorrupt) {
 			return readErr
 		}
-		readErr = fmt.Errorf("read record: %s directory=%q: %w", key.GetLabel(), source.path, readErr)
+		readErr = fmt.Errorf("read record: %s directory=%q: %w", key.GetLabel(), source.Path, readErr)
 		isRemoved, err := store.removeCorruptRecord(*key, readErr, func(volume *volume, current location) bool {
 			return volume == source && current == record
 		})

@@ -12,10 +12,10 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
-	pageBytes = 4096
 	// maxStepBytes bounds the payloads that compaction moves in one commit.
 	maxStepBytes = 4 << 20
 	// maxRoundSegmentCount bounds a round, so that checkpoints and hole punching are not starved.
@@ -27,7 +27,7 @@ const (
 	maxCompactionDelay = time.Minute
 
 	minBusyGarbageBytes = 1 << 20
-	minIdleGarbageBytes = 2 * pageBytes
+	minIdleGarbageBytes = 2 * volumedir.PageBytes
 )
 
 // shouldCompactWhenIdle accepts copying 16 live bytes per freed byte. It also applies to a nearly full volume.
@@ -104,14 +104,14 @@ func (volume *volume) updateSegmentFile(number uint32, update func(vfs.File) err
 	if _, exists := volume.index.getSegment(number); !exists {
 		return nil
 	}
-	file, err := volume.openForUpdate(fileName{number: number}.String())
+	file, err := volume.OpenForUpdate(volumedir.FileName{Number: number}.String())
 	if errors.Is(err, fs.ErrNotExist) {
 		volume.markSegmentDamaged(number)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err = update(volume.wrapFile(file, fileName{number: number})); errors.Is(err, errBadSector) {
+	if err = update(volume.wrapFile(file, volumedir.FileName{Number: number})); errors.Is(err, errBadSector) {
 		volume.markSegmentDamaged(number) // Its compaction makes the update unnecessary.
 		err = nil
 	}
@@ -128,7 +128,7 @@ func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 		}
 	}
 	compaction := segmentCompaction{store: store, volume: volume, number: number, dropTargets: map[uint32][]position{}}
-	if err := volume.withReopenedFile(fileName{number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, errFileDamaged) {
+	if err := volume.withReopenedFile(volumedir.FileName{Number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, volumedir.ErrFileDamaged) {
 		return err
 	}
 	if compaction.hasLiveRecords() {
@@ -147,7 +147,7 @@ func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 	if err := volume.writeCheckpoint(); err != nil {
 		return err
 	}
-	if err := errors.Join(volume.files.removeFile(fileName{number: number}), volume.syncEntries()); err != nil {
+	if err := errors.Join(volume.files.removeFile(volumedir.FileName{Number: number}), volume.SyncEntries()); err != nil {
 		return err
 	}
 	volume.index.updateSegment(number, func(segment *segmentState) { *segment = segmentState{isRemoved: true} })
@@ -279,7 +279,7 @@ func (compaction *segmentCompaction) moveStep() error {
 		return err
 	})
 	if len(lostKeys) > 0 {
-		compaction.store.reportLoss(lostKeys, fmt.Errorf("compact segment=%d directory=%q: %w", compaction.number, compaction.volume.path, blobstore.ErrCorrupt))
+		compaction.store.reportLoss(lostKeys, fmt.Errorf("compact segment=%d directory=%q: %w", compaction.number, compaction.volume.Path, blobstore.ErrCorrupt))
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A segment is a sequence of records without padding. Integers are little-endian.
@@ -263,9 +264,6 @@ func (extent extent) verifyBlocks(file io.ReaderAt, buffers *buffer.Pool, maxRea
 	return err
 }
 
-// errFileDamaged is the ErrCorrupt of a truncated, deleted or partly unreadable file, which affects other records too.
-var errFileDamaged = fmt.Errorf("file is truncated, missing or unreadable: %w", blobstore.ErrCorrupt)
-
 // readAtFunc is io.ReaderAt.ReadAt. Unlike the interface, it moves no receiver to the heap.
 type readAtFunc func(buffer []byte, offset int64) (int, error)
 
@@ -275,7 +273,7 @@ func readFull(readAt readAtFunc, buffer []byte, offset int64) error {
 		return nil
 	}
 	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("offset=%d expectedBytes=%d actualBytes=%d: %w", offset, len(buffer), byteCount, errFileDamaged)
+		return fmt.Errorf("offset=%d expectedBytes=%d actualBytes=%d: %w", offset, len(buffer), byteCount, volumedir.ErrFileDamaged)
 	}
 	return err
 }

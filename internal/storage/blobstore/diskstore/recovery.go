@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // recovery reports what opening a volume found.
@@ -43,41 +44,39 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 		return result, err
 	}
 	volume.storedFormatVersion.Store(uint32(storedVersion))
-	if volume.isCopy, err = volume.hasCopiedDocument(); err != nil {
+	if volume.isCopy, err = hasCopiedDocument(volume.Directory); err != nil {
 		return result, err
 	}
 	volume.isCopy = volume.isCopy || errors.Is(indexErr, errVolumeCopied)
-	if volume.isCopy || !volume.hasOriginalDocuments() {
+	if volume.isCopy || !hasOriginalDocuments(volume.Directory) {
 		volume.knownFiles = &knownFileSet{}
 	}
-	lock, err := volume.fileSystem.Lock(volume.getPath(lockFileName))
+	lock, err := volume.FileSystem.Lock(volume.GetPath(volumedir.LockFileName))
 	if err != nil {
 		return result, fmt.Errorf("lock the directory: %w", err)
 	}
 	volume.lock = lock
-	volume.badSectors = &badSectorTracker{
-		directory: volume.directory, monitor: volume.monitor, sectors: map[filePage]struct{}{}, tailPages: map[string]int64{},
-	}
-	volume.files = fileCache{volume: volume, files: map[fileName]*sharedFile{}}
+	volume.badSectors = newBadSectorTracker(volume.Directory, volume.monitor)
+	volume.files = fileCache{volume: volume, files: map[volumedir.FileName]*sharedFile{}}
 	volume.log.volume, volume.log.leaderLeft.L = volume, &volume.log.mutex
 	volume.initializeSpace()
 	volume.resetIndex()
 	// A crash may have interrupted the rename of IDENTITY or STATE, or the creation of the index.
-	if err := volume.syncEntries(); err != nil {
+	if err := volume.SyncEntries(); err != nil {
 		return result, fmt.Errorf("fsync the directory: %w", err)
 	}
 	// Only the directory's owner may set its flags. Without them the volume still serves.
-	if volume.shouldRewriteSegments, err = volume.disableCopyOnWrite(); err != nil && !errors.Is(err, fs.ErrPermission) && !isOutOfSpace(err) {
+	if volume.shouldRewriteSegments, err = volume.DisableCopyOnWrite(); err != nil && !errors.Is(err, fs.ErrPermission) && !volumedir.IsOutOfSpace(err) {
 		return result, fmt.Errorf("disable copy-on-write: %w", err)
 	}
-	volume.erasureTakesSpace = !volume.shouldRewriteSegments && volume.isOnCopyOnWriteFileSystem()
+	volume.erasureTakesSpace = !volume.shouldRewriteSegments && volume.IsOnCopyOnWriteFileSystem()
 	document := &stateDocument{}
-	if isFound, err := volume.readOptionalDocument(stateFileName, document); err != nil {
+	if isFound, err := volume.ReadOptionalDocument(stateFileName, document); err != nil {
 		return result, err
 	} else if isFound {
 		volume.storedState = document
-	} else if volume.checkExists(ballastFileName) != nil { // A new volume can fill before its first maintenance.
-		if err := volume.restoreBallast(); err != nil && !isOutOfSpace(err) {
+	} else if volume.CheckExists(ballastFileName) != nil { // A new volume can fill before its first maintenance.
+		if err := volume.restoreBallast(); err != nil && !volumedir.IsOutOfSpace(err) {
 			return result, fmt.Errorf("allocate the ballast: %w", err)
 		}
 	}
@@ -106,7 +105,7 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 
 func (volume *volume) resetIndex() {
 	volume.index = newIndex(&database{
-		directory: volume.directory, badSectors: volume.badSectors, cache: volume.blockCache, fatal: make(chan struct{}),
+		directory: volume.Directory, badSectors: volume.badSectors, cache: volume.blockCache, fatal: make(chan struct{}),
 		isStopping: func() bool {
 			return volume.isStoreClosed.Load() || !volume.isHealthy() || !volume.maintenance.isStarted()
 		},
@@ -125,20 +124,20 @@ func (volume *volume) discardIndex() error {
 		return err
 	}
 	volume.resetIndex()
-	discardedPath := volume.getPath(indexDirectoryName + temporarySuffix)
-	if err := volume.fileSystem.RemoveAll(discardedPath); err != nil {
+	discardedPath := volume.GetPath(indexDirectoryName + volumedir.TemporarySuffix)
+	if err := volume.FileSystem.RemoveAll(discardedPath); err != nil {
 		return err
 	}
-	if err := volume.fileSystem.Rename(volume.getPath(indexDirectoryName), discardedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := volume.FileSystem.Rename(volume.GetPath(indexDirectoryName), discardedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(volume.syncEntries(), volume.fileSystem.RemoveAll(discardedPath))
+	return errors.Join(volume.SyncEntries(), volume.FileSystem.RemoveAll(discardedPath))
 }
 
 func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) {
 	defer volume.index.database.windows.beginSweep()()
 	if err := volume.index.database.openReadOnly(); err != nil {
-		if isShortage(err) || errors.Is(err, errIndexFatal) {
+		if volumedir.IsShortage(err) || errors.Is(err, errIndexFatal) {
 			return result, err
 		}
 		return result, fmt.Errorf("%w: %w", errIndexCorrupt, err)
@@ -147,7 +146,7 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 		return result, err
 	}
 	var latest checkpointDocument
-	if _, err := volume.readOptionalDocument(checkpointFileName, &latest); err != nil {
+	if _, err := volume.ReadOptionalDocument(checkpointFileName, &latest); err != nil {
 		return result, err
 	}
 	if !isRebuild {
@@ -186,19 +185,19 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 
 // listFiles returns the segment numbers in ascending order, and the set of blob numbers.
 func (volume *volume) listFiles() (segments []uint32, blobs map[uint32]bool, err error) {
-	names, err := volume.fileSystem.List(volume.path)
+	names, err := volume.FileSystem.List(volume.Path)
 	blobs = map[uint32]bool{}
 	for _, text := range names {
-		name, isValid := parseFileName(text)
+		name, isValid := volumedir.ParseFileName(text)
 		if !isValid {
 			continue
 		}
 		volume.knownFiles.addFile(name)
-		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.number)
-		if name.isBlob {
-			blobs[name.number] = true
+		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.Number)
+		if name.IsBlob {
+			blobs[name.Number] = true
 		} else {
-			segments = append(segments, name.number)
+			segments = append(segments, name.Number)
 		}
 	}
 	slices.Sort(segments)
@@ -212,11 +211,11 @@ func (volume *volume) removeOrphanBlobs(blobs map[uint32]bool) error {
 		delete(blobs, blob)
 	}
 	for blob := range blobs {
-		if err := volume.files.removeFile(fileName{number: blob, isBlob: true}); err != nil {
+		if err := volume.files.removeFile(volumedir.FileName{Number: blob, IsBlob: true}); err != nil {
 			return err
 		}
 	}
-	return volume.removeFile(ingestFileName)
+	return volume.RemoveFile(ingestFileName)
 }
 
 // replayer applies the records after the checkpoint to the index.
@@ -262,7 +261,7 @@ func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) erro
 			from = start
 		}
 		if isTail := start != (position{}) || !isRebuild && number == segments[len(segments)-1]; isTail {
-			replayer.volume.badSectors.addTail(replayer.volume.getPath(fileName{number: number}.String()), int64(from.Offset))
+			replayer.volume.badSectors.addTail(replayer.volume.GetPath(volumedir.FileName{Number: number}.String()), int64(from.Offset))
 		}
 		if err := replayer.replaySegment(from); err != nil {
 			return fmt.Errorf("replay segment=%d: %w", number, err)
@@ -273,7 +272,7 @@ func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) erro
 
 func (replayer *replayer) replaySegment(from position) error {
 	volume := replayer.volume
-	file, err := volume.files.openFile(fileName{number: from.Segment})
+	file, err := volume.files.openFile(volumedir.FileName{Number: from.Segment})
 	if err != nil {
 		return err
 	}
@@ -294,7 +293,7 @@ func (replayer *replayer) replaySegment(from position) error {
 	if info.Size() <= int64(from.Offset) {
 		return nil
 	}
-	if err := volume.syncAndEvictFile(fileName{number: from.Segment}.String()); err != nil {
+	if err := volume.SyncAndEvictFile(volumedir.FileName{Number: from.Segment}.String()); err != nil {
 		return err
 	}
 	records := newScanner(volume.codec, file, from)
@@ -377,7 +376,7 @@ func (replayer *replayer) writeIntermediateCheckpoint(records *scanner, scannedE
 	replayer.checkSkippedBytes(records)
 	replayer.checkRecordedEnds(scannedEnd)
 	if replayer.hasLostRecords {
-		if err := errors.Join(volume.removeFile(stateFileName), volume.syncEntries()); err != nil {
+		if err := errors.Join(volume.RemoveFile(stateFileName), volume.SyncEntries()); err != nil {
 			return err
 		}
 	}

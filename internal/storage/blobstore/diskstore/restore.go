@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // An identity file does not prove that a volume is complete, because a restore may copy it first. So a copied volume
@@ -39,14 +41,14 @@ func (set *knownFileSet) addReplayedSegment(info fs.FileInfo) {
 	}
 }
 
-func (set *knownFileSet) addFile(name fileName) {
+func (set *knownFileSet) addFile(name volumedir.FileName) {
 	if set != nil {
 		set.names.Store(name, struct{}{})
 	}
 }
 
 // deleteFile must follow the removal of the file.
-func (set *knownFileSet) deleteFile(name fileName) {
+func (set *knownFileSet) deleteFile(name volumedir.FileName) {
 	if set != nil {
 		set.names.Delete(name)
 	}
@@ -54,13 +56,13 @@ func (set *knownFileSet) deleteFile(name fileName) {
 
 // hasOriginalDocuments reports whether no restore can be in progress: this node has written the state file in place or,
 // if there is none, the identity file. It reports false after an error.
-func (directory directory) hasOriginalDocuments() bool {
+func hasOriginalDocuments(directory volumedir.Directory) bool {
 	name := stateFileName
-	if directory.checkExists(name) != nil {
-		name = identityFileName
+	if directory.CheckExists(name) != nil {
+		name = volumedir.IdentityFileName
 	}
-	isCopied, err := directory.isDocumentCopied(name)
-	return !isCopied && err == nil && directory.readDocument(name, &documentStamp{}) == nil // It may be partly copied.
+	isCopied, err := directory.IsDocumentCopied(name)
+	return !isCopied && err == nil && directory.ReadDocument(name, &volumedir.DocumentStamp{}) == nil // It may be partly copied.
 }
 
 // failIfFilesAdded fails a volume with a data file that knownFiles lacks, or a segment that has grown.
@@ -70,16 +72,16 @@ func (volume *volume) failIfFilesAdded() {
 		return
 	}
 	for _, replayed := range volume.knownFiles.newestSegments {
-		if info, err := volume.fileSystem.Stat(volume.getPath(replayed.Name())); err == nil && info.Size() > replayed.Size() {
+		if info, err := volume.FileSystem.Stat(volume.GetPath(replayed.Name())); err == nil && info.Size() > replayed.Size() {
 			_ = volume.markFailed(fmt.Errorf("%w: file=%q sizeBytes=%d replayedBytes=%d", errRestoreInProgress, info.Name(), info.Size(), replayed.Size()))
 			return
 		}
 	}
-	names, _ := volume.fileSystem.List(volume.path)
+	names, _ := volume.FileSystem.List(volume.Path)
 	for _, text := range names {
-		name, isDataFile := parseFileName(text)
+		name, isDataFile := volumedir.ParseFileName(text)
 		// The volume may have removed the file since the listing.
-		if _, isKnown := volume.knownFiles.names.Load(name); isDataFile && !isKnown && volume.checkExists(text) == nil {
+		if _, isKnown := volume.knownFiles.names.Load(name); isDataFile && !isKnown && volume.CheckExists(text) == nil {
 			_ = volume.markFailed(fmt.Errorf("%w: file=%q", errRestoreInProgress, text)) // It is logged.
 			return
 		}
@@ -89,13 +91,13 @@ func (volume *volume) failIfFilesAdded() {
 // treeSummary changes whenever a file below a directory is added or written.
 type treeSummary struct{ fileCount, sizeBytes, modificationTimeSum int64 }
 
-func (directory directory) addToSummary(summary *treeSummary) error {
-	names, err := directory.fileSystem.List(directory.path)
+func addToSummary(directory volumedir.Directory, summary *treeSummary) error {
+	names, err := directory.FileSystem.List(directory.Path)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		info, err := directory.fileSystem.Stat(directory.getPath(name))
+		info, err := directory.FileSystem.Stat(directory.GetPath(name))
 		if err != nil {
 			return err
 		}
@@ -104,8 +106,8 @@ func (directory directory) addToSummary(summary *treeSummary) error {
 		summary.modificationTimeSum += info.ModTime().UnixNano()
 		if name == indexDirectoryName {
 			child := directory
-			child.path = directory.getPath(name)
-			if err := child.addToSummary(summary); err != nil {
+			child.Path = directory.GetPath(name)
+			if err := addToSummary(child, summary); err != nil {
 				return err
 			}
 		}
@@ -117,12 +119,12 @@ func (directory directory) addToSummary(summary *treeSummary) error {
 // the store closes first. It leaves a persistent I/O error to the opening.
 func (store *DiskStore) waitForRestore(volumeIndex int) bool {
 	spec := &store.specs[volumeIndex]
-	store.logger.Warn("the volume is a copy, and opens once its files have stopped changing", "directory", spec.path)
+	store.logger.Warn("the volume is a copy, and opens once its files have stopped changing", "directory", spec.Path)
 	var previous treeSummary
 	for changedAt := time.Now(); ; {
 		var current treeSummary
 		listedAt := time.Now()
-		if err := spec.addToSummary(&current); current != previous || errors.Is(err, fs.ErrNotExist) {
+		if err := addToSummary(spec.Directory, &current); current != previous || errors.Is(err, fs.ErrNotExist) {
 			previous, changedAt = current, time.Now()
 		} else if listedAt.Sub(changedAt) >= restoreQuietPeriod {
 			return true
@@ -141,4 +143,10 @@ func (store *DiskStore) sleepUnlessClosed(duration time.Duration) bool {
 	case <-time.After(duration):
 		return true
 	}
+}
+
+// HasCopiedVolume reports whether the files of a healthy volume were copied or restored before Open. Such a
+// volume may lack writes. A block-level copy is not detected.
+func (store *DiskStore) HasCopiedVolume() bool {
+	return slices.ContainsFunc(store.volumes.Load().listHealthy(), func(volume *volume) bool { return volume.isCopy })
 }

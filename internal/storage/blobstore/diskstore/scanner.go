@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const scanWindowBytes = 64 << 10
@@ -90,7 +92,7 @@ func (scanner *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error
 func (scanner *scanner) readPages(buffer []byte, offset int64) (totalBytes int, err error) {
 	for totalBytes < len(buffer) && err == nil {
 		start := offset + int64(totalBytes)
-		page := buffer[totalBytes:min(len(buffer), totalBytes+pageBytes-int(start%pageBytes))]
+		page := buffer[totalBytes:min(len(buffer), totalBytes+volumedir.PageBytes-int(start%volumedir.PageBytes))]
 		var byteCount int
 		if byteCount, err = scanner.file.ReadAt(page, start); errors.Is(err, errBadSector) {
 			clear(page)

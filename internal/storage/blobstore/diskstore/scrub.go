@@ -7,6 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A scrub reads a segment from start to end, and needs the index only for what is not intact: a record whose payload
@@ -33,7 +34,7 @@ func (store *DiskStore) ScrubSegment(volumeIndex int, after uint32, maxShare flo
 		return blobstore.ScrubResult{Cursor: after}, nil
 	}
 	scrub := segmentScrub{store: store, volume: volume, number: number}
-	err = volume.withUncachedFile(nil, fileName{number: number}, scrub.verifyScannedRecords)
+	err = volume.withUncachedFile(nil, volumedir.FileName{Number: number}, scrub.verifyScannedRecords)
 	if errors.Is(err, blobstore.ErrCorrupt) {
 		err = scrub.verifyIndexedRecords()
 	}
@@ -90,7 +91,7 @@ func (scrub *segmentScrub) verifyScannedRecords(file *sharedFile) (err error) {
 			payload := extent{fileOffset: int64(at.Offset) + headerBytes, payloadBytes: int64(record.length), seed: seed}
 			err = payload.verifyBlocks(scanner, volume.buffers, transferBytes)
 		}
-		if errors.Is(err, blobstore.ErrCorrupt) && !errors.Is(err, errFileDamaged) {
+		if errors.Is(err, blobstore.ErrCorrupt) && !errors.Is(err, volumedir.ErrFileDamaged) {
 			var entry locations // The erased source of a move is no reason to read its copy.
 			if entry, err = volume.appendPartialEntry(nil, &record.ID, 1<<record.Kind); entry.findLiveBytes(at) > 0 {
 				scrub.suspects = append(scrub.suspects, record.Key)
@@ -101,7 +102,7 @@ func (scrub *segmentScrub) verifyScannedRecords(file *sharedFile) (err error) {
 		return err
 	})
 	if err == nil && scanner.skippedBytes != segment.SkippedBytes {
-		return errFileDamaged
+		return volumedir.ErrFileDamaged
 	}
 	return err
 }
@@ -145,7 +146,7 @@ func (scrub *segmentScrub) verifySuspects() error {
 }
 
 // windowReader turns reads at ascending offsets, each far shorter than its buffer, into large adjacent ones. The file
-// ends at endOffset; a shorter or unreadable one is errFileDamaged.
+// ends at endOffset; a shorter or unreadable one is ErrFileDamaged.
 type windowReader struct {
 	file      io.ReaderAt
 	endOffset int64
@@ -160,14 +161,14 @@ func (reader *windowReader) ReadAt(destination []byte, offset int64) (byteCount 
 	}
 	memory, old := reader.owner.Bytes(), reader.window
 	if offset < old.start || min(offset+int64(len(destination)), reader.endOffset) > old.end {
-		start, keptBytes := offset-offset%pageBytes, 0
+		start, keptBytes := offset-offset%volumedir.PageBytes, 0
 		if start >= old.start && start < old.end {
 			keptBytes = copy(memory, memory[start-old.start:old.end-old.start])
 		}
 		end := min(start+int64(len(memory)), reader.endOffset)
 		reader.window = byteRange{}
 		if err := readFull(reader.file.ReadAt, memory[keptBytes:end-start], start+int64(keptBytes)); errors.Is(err, blobstore.ErrCorrupt) {
-			return 0, errFileDamaged
+			return 0, volumedir.ErrFileDamaged
 		} else if err != nil {
 			return 0, err
 		}

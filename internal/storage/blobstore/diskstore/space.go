@@ -15,8 +15,6 @@ const (
 	minSegmentBytes = 64 << 10
 	maxSegmentBytes = 256 << 20
 	maxReserveBytes = 1 << 30
-	// reservedInodeCount is left for segments, STATE and the files of a checkpoint.
-	reservedInodeCount = 32
 	// replicaBytesPerFragmentByte is the least ratio over all stripe widths: six replicas against a stripe of 3.0.
 	replicaBytesPerFragmentByte = 2
 	// unlimitedBytes stands for a file system that does not report its size.
@@ -90,7 +88,7 @@ func (volume *volume) measureDisk() (totalBytes, availableBytes int64) {
 	if last := volume.space.cachedUsage.Load(); last != nil && time.Since(last.measuredAt) < usageCacheDuration {
 		return last.totalBytes, last.availableBytes
 	}
-	usage, err := volume.fileSystem.GetDiskUsage(volume.path)
+	usage, err := volume.FileSystem.GetDiskUsage(volume.Path)
 	if err != nil {
 		return unlimitedBytes, unlimitedBytes
 	}
@@ -104,7 +102,7 @@ func (volume *volume) measureDisk() (totalBytes, availableBytes int64) {
 }
 
 func (volume *volume) initializeSpace() {
-	if info, err := volume.fileSystem.Stat(volume.path); err == nil {
+	if info, err := volume.FileSystem.Stat(volume.Path); err == nil {
 		volume.space.device = info.DeviceID()
 	}
 	totalBytes, _ := volume.measureDisk()

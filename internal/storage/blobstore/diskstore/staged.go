@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxUnsyncedBlobBytes keeps each fsync of a blob far below diskmonitor.StallTimeout, whatever the video's size.
@@ -37,7 +38,7 @@ type stagedReplica struct {
 type blobWriter struct {
 	store         *DiskStore
 	volume        *volume
-	name          fileName
+	name          volumedir.FileName
 	file          vfs.File
 	seed          uint32
 	pendingBytes  int64
@@ -101,12 +102,12 @@ func (store *DiskStore) createBlobOn(volume *volume) (*blobWriter, error) {
 	if err := volume.checkWritable(); err != nil {
 		return nil, err
 	}
-	name := fileName{number: volume.index.allocateFile(), isBlob: true}
+	name := volumedir.FileName{Number: volume.index.allocateFile(), IsBlob: true}
 	file, err := callInterruptibly(volume, func() (vfs.File, error) { return volume.createDataFile(name) })
 	if err != nil {
 		return nil, volume.handleError(err)
 	}
-	return &blobWriter{store: store, volume: volume, name: name, file: volume.wrapFile(file, name), seed: volume.codec.computeBlobSeed(name.number)}, nil
+	return &blobWriter{store: store, volume: volume, name: name, file: volume.wrapFile(file, name), seed: volume.codec.computeBlobSeed(name.Number)}, nil
 }
 
 func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
@@ -115,7 +116,7 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 		return err
 	}
 	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).getFreeBytes(blobstore.KindReplica, writer.hasGrant)) {
-		return fmt.Errorf("directory=%q: %w", volume.path, blobstore.ErrFull)
+		return fmt.Errorf("directory=%q: %w", volume.Path, blobstore.ErrFull)
 	}
 	writer.pendingBytes += storedBytes
 	owner := volume.buffers.Get(int(min(storedBytes, getStoredBytes(transferBytes))))
@@ -149,17 +150,17 @@ func (writer *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry 
 	if err := volume.checkWritable(); err != nil {
 		return err
 	}
-	if err := volume.runInterruptibly(func() error { return errors.Join(writer.file.SyncData(), volume.syncEntries()) }); err != nil {
+	if err := volume.runInterruptibly(func() error { return errors.Join(writer.file.SyncData(), volume.SyncEntries()) }); err != nil {
 		return volume.handleError(err)
 	}
-	if err := volume.checkExists(writer.name.String()); err != nil {
+	if err := volume.CheckExists(writer.name.String()); err != nil {
 		return volume.handleOpenError(err)
 	}
 	return writer.store.mutateVideos([]videoid.ID{id}, func(mutation *mutation) error {
 		if err := cmp.Or(checkEntry(mutation), volume.checkHealthy()); err != nil {
 			return err
 		}
-		link := location{kind: blobstore.KindReplica, payloadBytes: uint32(payloadBytes), blob: writer.name.number}
+		link := location{kind: blobstore.KindReplica, payloadBytes: uint32(payloadBytes), blob: writer.name.Number}
 		queued := mutation.queueRecord(mutation.videos[0], slices.Index(mutation.volumes, volume), link.getHeader(id))
 		mutation.commitAndSupersede()
 		return queued.err
@@ -178,7 +179,7 @@ func (writer *blobWriter) closeFile(shouldRemove bool) {
 	writer.volume.closeFile(writer.file)
 	writer.volume.space.pendingBytes.Add(-writer.pendingBytes)
 	if shouldRemove && writer.volume.isHealthy() { // Otherwise the next Open removes it, unless it is linked.
-		_ = writer.volume.handleError(writer.volume.removeFile(writer.name.String()))
+		_ = writer.volume.handleError(writer.volume.RemoveFile(writer.name.String()))
 	}
 }
 

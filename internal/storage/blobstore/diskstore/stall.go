@@ -53,7 +53,7 @@ func (volume *volume) wrapStall(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("directory=%q: %w: %w", volume.path, blobstore.ErrStalled, err)
+	return fmt.Errorf("directory=%q: %w: %w", volume.Path, blobstore.ErrStalled, err)
 }
 
 // checkReadable precedes the reads of an operation. A frozen file system passes it.

@@ -199,7 +199,7 @@ func (state *nodeState) saveToken() error {
 	for _, volume := range full {
 		if err == nil {
 			state.setStoredState(volume, nil)
-			err = volume.ignoreFailure(errors.Join(volume.removeFile(stateFileName), volume.syncEntries()))
+			err = volume.ignoreFailure(errors.Join(volume.RemoveFile(stateFileName), volume.SyncEntries()))
 		}
 	}
 	if err != nil {
@@ -255,7 +255,7 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 		ownCopy := *document
 		ownCopy.CheckpointEnd = volume.index.getCheckpointEnd()
 		ownCopy.TailEnds = volume.index.listTailEnds()
-		return volume.writeDocument(stateFileName, &ownCopy)
+		return volume.WriteDocument(stateFileName, &ownCopy)
 	})
 	if err == nil {
 		state.setStoredState(volume, document)

@@ -13,7 +13,7 @@ type stampCounter struct {
 }
 
 // renewStamp rewrites the state file of a member that has committed a tombstone. A backup without that tombstone then has an
-// older documentStamp, and is detected even if it is restored in place. Concurrent calls share one write.
+// older DocumentStamp, and is detected even if it is restored in place. Concurrent calls share one write.
 func (state *nodeState) renewStamp(member *volume) {
 	commitCount := member.stamp.commitCount.Add(1)
 	state.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // A value file, NAME.value, is replaced atomically. Its numbers are little-endian:
@@ -57,8 +58,8 @@ func decodeValueFile(name string, content []byte) (valueFile, error) {
 	return valueFile{name, binary.LittleEndian.Uint64(content[4:]), content[valueFileHeaderBytes:checksumOffset]}, nil
 }
 
-func (directory directory) readValueFile(name string) (valueFile, error) {
-	content, err := directory.readFile(name+valueFileSuffix, maxFileValueBytes+valueFileOverheadBytes)
+func readValueFile(directory volumedir.Directory, name string) (valueFile, error) {
+	content, err := directory.ReadFile(name+valueFileSuffix, maxFileValueBytes+valueFileOverheadBytes)
 	if err != nil {
 		return valueFile{}, err
 	}
@@ -68,13 +69,13 @@ func (directory directory) readValueFile(name string) (valueFile, error) {
 // writeValueFile returns the errors of Store. Values can wait, so they leave the last space of a disk to deletes.
 func (volume *volume) writeValueFile(name string, content []byte) error {
 	return volume.handleError(volume.runInterruptibly(func() error {
-		if err := volume.checkAvailableBytes(int64(len(content)) + volume.getTombstoneHeadroomBytes()); err != nil {
-			return fmt.Errorf("directory=%q: %w: %w", volume.path, blobstore.ErrFull, err)
+		if err := volume.CheckAvailableBytes(int64(len(content)) + volume.getTombstoneHeadroomBytes()); err != nil {
+			return fmt.Errorf("directory=%q: %w: %w", volume.Path, blobstore.ErrFull, err)
 		}
-		if err := volume.checkExists(identityFileName); err != nil { // A wiped directory stays untouched.
+		if err := volume.CheckExists(volumedir.IdentityFileName); err != nil { // A wiped directory stays untouched.
 			return err
 		}
-		return volume.replaceFile(name+valueFileSuffix, func(writer io.Writer) error {
+		return volume.ReplaceFile(name+valueFileSuffix, func(writer io.Writer) error {
 			// vfs.File.Write may modify its argument, and the volumes share content.
 			_, err := io.CopyN(writer, bytes.NewReader(content), int64(len(content)))
 			return err

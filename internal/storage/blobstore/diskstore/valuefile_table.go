@@ -14,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // fileValueTable holds the values that have their own files (see HasOwnFile). They claim nothing about the records, and
@@ -100,25 +101,25 @@ func (table *fileValueTable) mergeFile(volume *volume, file valueFile) {
 
 // loadValueFiles reads the value files of a volume that is opening. It skips a damaged one.
 func (store *DiskStore) loadValueFiles(volume *volume) error {
-	fileNames, err := volume.fileSystem.List(volume.path)
+	fileNames, err := volume.FileSystem.List(volume.Path)
 	if err != nil {
 		return err
 	}
 	for _, fileName := range fileNames {
-		if strings.HasSuffix(fileName, valueFileSuffix+temporarySuffix) {
-			_ = volume.removeFile(fileName) // A crash has left it. It only takes space, and the next write replaces it.
+		if strings.HasSuffix(fileName, valueFileSuffix+volumedir.TemporarySuffix) {
+			_ = volume.RemoveFile(fileName) // A crash has left it. It only takes space, and the next write replaces it.
 		}
 		name, isValueFile := strings.CutSuffix(fileName, valueFileSuffix)
 		if !isValueFile || !blobstore.HasOwnFile(name) {
 			continue
 		}
-		switch file, err := volume.readValueFile(name); {
+		switch file, err := readValueFile(volume.Directory, name); {
 		case err == nil:
 			store.fileValues.mergeFile(volume, file)
-		case isOutOfResources(err), errors.Is(err, blobstore.ErrForeign):
+		case volumedir.IsOutOfResources(err), errors.Is(err, blobstore.ErrForeign):
 			return fmt.Errorf("read %s: %w", fileName, err)
 		default:
-			store.logger.Warn("skipped a damaged value file", "path", volume.getPath(fileName), "error", err)
+			store.logger.Warn("skipped a damaged value file", "path", volume.GetPath(fileName), "error", err)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // maxRunGapBytes is the distance up to which reading the bytes between two records is cheaper than a second read.
@@ -61,7 +62,7 @@ func (store *DiskStore) locateShortRecords(keys []blobstore.Key) []locatedRecord
 func verifyShortRecords(files reopenedFiles, located []locatedRecord, keys []blobstore.Key) (isIntact []bool, errs []error) {
 	slices.SortFunc(located, func(a, b locatedRecord) int {
 		if a.volume != b.volume {
-			return cmp.Compare(a.volume.path, b.volume.path)
+			return cmp.Compare(a.volume.Path, b.volume.Path)
 		}
 		return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
 	})
@@ -69,7 +70,7 @@ func verifyShortRecords(files reopenedFiles, located []locatedRecord, keys []blo
 	for len(located) > 0 {
 		run := cutRun(located)
 		located = located[len(run):]
-		if err := run[0].volume.withUncachedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
+		if err := run[0].volume.withUncachedFile(files, volumedir.FileName{Number: run[0].Segment}, func(file *sharedFile) error {
 			return verifyRun(file, run, keys, isIntact)
 		}); err != nil && !errors.Is(err, blobstore.ErrCorrupt) {
 			for _, record := range run {
@@ -123,7 +124,7 @@ func (location location) matchesHeader(id *videoid.ID, actual *header) bool {
 
 // verifyRecord checks the header and the payload as the device has them.
 func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
-	err := volume.withUncachedFile(files, fileName{number: record.Segment}, func(file *sharedFile) error {
+	err := volume.withUncachedFile(files, volumedir.FileName{Number: record.Segment}, func(file *sharedFile) error {
 		actual, err := volume.codec.readHeader(file, record.position)
 		if err == nil && !record.matchesHeader(id, &actual) {
 			return fmt.Errorf("header differs from the index: segment=%d offset=%d: %w", record.Segment, record.Offset, blobstore.ErrCorrupt)
@@ -147,7 +148,7 @@ type reopenedFiles map[volumeFile]*sharedFile
 
 type volumeFile struct {
 	volume *volume
-	name   fileName
+	name   volumedir.FileName
 }
 
 func (files reopenedFiles) releaseAll() {
@@ -157,7 +158,7 @@ func (files reopenedFiles) releaseAll() {
 }
 
 // reopenFile notices a file that was deleted or replaced. The caller releases the result.
-func (volume *volume) reopenFile(name fileName) (*sharedFile, error) {
+func (volume *volume) reopenFile(name volumedir.FileName) (*sharedFile, error) {
 	if err := volume.checkReadable(); err != nil {
 		return nil, err
 	}
@@ -165,7 +166,7 @@ func (volume *volume) reopenFile(name fileName) (*sharedFile, error) {
 	return file, volume.handleOpenError(err)
 }
 
-func (volume *volume) withReopenedFile(name fileName, use func(*sharedFile) error) error {
+func (volume *volume) withReopenedFile(name volumedir.FileName, use func(*sharedFile) error) error {
 	file, err := volume.reopenFile(name)
 	if err != nil {
 		return err
@@ -175,7 +176,7 @@ func (volume *volume) withReopenedFile(name fileName, use func(*sharedFile) erro
 }
 
 // withUncachedFile is withReopenedFile past the page cache.
-func (volume *volume) withUncachedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
+func (volume *volume) withUncachedFile(files reopenedFiles, name volumedir.FileName, use func(*sharedFile) error) (err error) {
 	if err := volume.checkReadable(); err != nil {
 		return err
 	}
@@ -184,7 +185,7 @@ func (volume *volume) withUncachedFile(files reopenedFiles, name fileName, use f
 		if file, err = volume.reopenFile(name); err != nil {
 			return err
 		}
-		if file.File, err = bypassPageCache(file.File, volume.buffers); err != nil {
+		if file.File, err = volumedir.BypassPageCache(file.File, volume.buffers); err != nil {
 			file.release()
 			return volume.handleError(err)
 		}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 // volume is one directory. Once failed it stays failed; a rebuild replaces it with a new value.
@@ -94,7 +94,7 @@ func (volume *volume) checkHealthy() error {
 }
 
 func (volume *volume) markFailed(cause error) error {
-	failure := fmt.Errorf("volume failed: directory=%q: %w: %w", volume.path, blobstore.ErrUnavailable, cause)
+	failure := fmt.Errorf("volume failed: directory=%q: %w: %w", volume.Path, blobstore.ErrUnavailable, cause)
 	if volume.failure.CompareAndSwap(nil, &failure) {
 		close(volume.failed)
 		volume.markErasureDue() // Later deletes cannot reach its bytes.
@@ -103,28 +103,17 @@ func (volume *volume) markFailed(cause error) error {
 	return volume.checkHealthy()
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-func isOutOfResources(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
-// isShortage reports an error that says nothing against the disk, and may not recur.
-func isShortage(err error) bool { return isOutOfSpace(err) || isOutOfResources(err) }
-
 // handleError translates the error of a file operation to the errors of Store. Whatever is neither
 // corruption of a record nor a shortage fails the volume.
 func (volume *volume) handleError(err error) error {
 	switch {
 	case err == nil, errors.Is(err, blobstore.ErrUnavailable), errors.Is(err, blobstore.ErrFull), errors.Is(err, blobstore.ErrCorrupt):
 		return err
-	case isOutOfSpace(err):
+	case volumedir.IsOutOfSpace(err):
 		volume.releaseBallast()
-		return fmt.Errorf("directory=%q: %w: %w", volume.path, blobstore.ErrFull, err)
-	case isOutOfResources(err):
-		return fmt.Errorf("directory=%q: %w: %w: %w", volume.path, blobstore.ErrUnavailable, blobstore.ErrOutOfResources, err)
+		return fmt.Errorf("directory=%q: %w: %w", volume.Path, blobstore.ErrFull, err)
+	case volumedir.IsOutOfResources(err):
+		return fmt.Errorf("directory=%q: %w: %w: %w", volume.Path, blobstore.ErrUnavailable, blobstore.ErrOutOfResources, err)
 	default:
 		return volume.markFailed(err)
 	}
@@ -138,13 +127,13 @@ func (volume *volume) ignoreFailure(err error) error {
 	return nil
 }
 
-func (volume *volume) locatePayload(id *videoid.ID, record location) (fileName, extent) {
+func (volume *volume) locatePayload(id *videoid.ID, record location) (volumedir.FileName, extent) {
 	if record.blob != 0 {
-		return fileName{number: record.blob, isBlob: true},
+		return volumedir.FileName{Number: record.blob, IsBlob: true},
 			extent{payloadBytes: int64(record.payloadBytes), seed: volume.codec.computeBlobSeed(record.blob)}
 	}
 	key := record.getKey(*id)
-	return fileName{number: record.Segment}, extent{
+	return volumedir.FileName{Number: record.Segment}, extent{
 		fileOffset:   int64(record.Offset) + headerBytes,
 		payloadBytes: int64(record.payloadBytes),
 		seed:         volume.codec.computeInlineSeed(record.position, &key, record.profile),
@@ -188,19 +177,19 @@ func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, 
 }
 
 // createDataFile creates nothing in a wiped directory.
-func (volume *volume) createDataFile(name fileName) (vfs.File, error) {
-	if err := volume.checkExists(identityFileName); err != nil {
+func (volume *volume) createDataFile(name volumedir.FileName) (vfs.File, error) {
+	if err := volume.CheckExists(volumedir.IdentityFileName); err != nil {
 		return nil, err
 	}
 	volume.knownFiles.addFile(name)
-	return volume.createFile(name.String())
+	return volume.CreateFile(name.String())
 }
 
 // handleOpenError distinguishes one missing file, which is corruption, from a wiped directory.
 func (volume *volume) handleOpenError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = volume.checkExists(identityFileName); err == nil {
-			return errFileDamaged
+		if err = volume.CheckExists(volumedir.IdentityFileName); err == nil {
+			return volumedir.ErrFileDamaged
 		}
 	}
 	return volume.handleError(err)
@@ -229,7 +218,7 @@ func (volume *volume) persistIndex(defersMerges bool) error {
 
 // close releases whatever open has acquired, without a checkpoint. It may be called repeatedly.
 func (volume *volume) close() error {
-	closed := fmt.Errorf("volume is closed: directory=%q: %w", volume.path, blobstore.ErrUnavailable)
+	closed := fmt.Errorf("volume is closed: directory=%q: %w", volume.Path, blobstore.ErrUnavailable)
 	volume.failure.CompareAndSwap(nil, &closed)
 	volume.waitForAbandonedCalls()
 	volume.maintenance.stop()

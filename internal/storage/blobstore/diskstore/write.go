@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 var errNoVolume = fmt.Errorf("no healthy volume of the required class: %w", blobstore.ErrUnavailable)
@@ -303,7 +304,7 @@ func (store *DiskStore) removeCorruptRecord(key blobstore.Key, cause error, isCo
 					return err
 				}
 			}
-			if errors.Is(cause, errFileDamaged) && record.blob == 0 {
+			if errors.Is(cause, volumedir.ErrFileDamaged) && record.blob == 0 {
 				mutation.volumes[volumeIndex].markSegmentDamaged(record.Segment)
 			}
 			mutation.queueDrop(mutation.videos[0], volumeIndex, record)

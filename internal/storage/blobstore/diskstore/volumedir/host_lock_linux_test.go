@@ -1,4 +1,4 @@
-package diskstore
+package volumedir
 
 import (
 	"errors"
@@ -11,18 +11,18 @@ import (
 )
 
 func TestClosedLockIsFreeWhileAChildSharesItsFile(t *testing.T) {
-	path := filepath.Join(t.TempDir(), lockFileName)
-	first, err := hostFileSystem{}.Lock(path)
+	path := filepath.Join(t.TempDir(), LockFileName)
+	first, err := HostFileSystem{}.Lock(path)
 	testsupport.RequireSuccess(t, err)
 	// A fork duplicates the descriptor in the same way.
 	duplicate, err := unix.FcntlInt(first.(lockedFile).file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	testsupport.RequireSuccess(t, err)
 	defer unix.Close(duplicate)
-	if _, err := (hostFileSystem{}).Lock(path); !errors.Is(err, errAlreadyOpen) {
+	if _, err := (HostFileSystem{}).Lock(path); !errors.Is(err, errAlreadyOpen) {
 		t.Fatalf("err=%v while the first lock is held, expected errAlreadyOpen", err)
 	}
 	testsupport.RequireSuccess(t, first.Close())
-	second, err := hostFileSystem{}.Lock(path)
+	second, err := HostFileSystem{}.Lock(path)
 	testsupport.RequireSuccess(t, err)
 	testsupport.RequireSuccess(t, second.Close())
 }

@@ -1,4 +1,4 @@
-package diskstore
+package volumedir
 
 import (
 	"golang.org/x/sys/unix"
@@ -6,7 +6,8 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
-func punchHole(descriptor uintptr, offset, length int64) error {
+// PunchHole deallocates a range of a file, and keeps its size.
+func PunchHole(descriptor uintptr, offset, length int64) error {
 	return fsutil.RetryOnEINTR(func() error {
 		return unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})

@@ -1,4 +1,4 @@
-package diskstore
+package volumedir
 
 import (
 	"errors"
@@ -11,13 +11,16 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
+// reservedInodeCount is left for segments, STATE and the files of a checkpoint.
+const reservedInodeCount = 32
+
 var errAlreadyOpen = errors.New("the disk is already open, under another configured path or in another process")
 
-// hostFileSystem is the default of Options.FileSystem.
-type hostFileSystem struct{ vfs.FS }
+// HostFileSystem is the default of diskstore.Options.FileSystem.
+type HostFileSystem struct{ vfs.FS }
 
 // GetDiskUsage implements vfs.FS. No bytes are available on a file system that is short of inodes.
-func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+func (HostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	var status unix.Statfs_t
 	err := fsutil.RetryOnEINTR(func() error { return unix.Statfs(path, &status) })
 	if status.Files > 0 && status.Ffree < reservedInodeCount { // Files is 0 if inodes are unlimited.
@@ -29,7 +32,7 @@ func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // Lock implements vfs.FS. The lock belongs to the open file, so it also excludes this process under any other path.
 // It conflicts with the process-wide lock that Pebble and earlier releases take.
-func (hostFileSystem) Lock(path string) (io.Closer, error) {
+func (HostFileSystem) Lock(path string) (io.Closer, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

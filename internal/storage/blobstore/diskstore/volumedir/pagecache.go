@@ -1,4 +1,4 @@
-package diskstore
+package volumedir
 
 import (
 	"errors"
@@ -14,12 +14,15 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
+// PageBytes is the unit of the page cache, of direct I/O and of allocation.
+const PageBytes = 4096
+
 // pageEvicter is a file without a descriptor that has a page cache of its own, as in a disk model.
 type pageEvicter interface{ EvictPages() }
 
-// evictPages removes the clean pages of file from the page cache. It covers the whole file, because
+// EvictPages removes the clean pages of file from the page cache. It covers the whole file, because
 // the kernel keeps a folio that a range covers only in part.
-func evictPages(file vfs.File) error {
+func EvictPages(file vfs.File) error {
 	if evicter, isEvicter := diskmonitor.UnwrapFile(file).(pageEvicter); isEvicter {
 		evicter.EvictPages()
 	}
@@ -29,28 +32,28 @@ func evictPages(file vfs.File) error {
 	return nil
 }
 
-// syncAndEvictFile makes later reads of a file, which an earlier process wrote, return only durable bytes.
+// SyncAndEvictFile makes later reads of a file, which an earlier process wrote, return only durable bytes.
 // The fdatasync writes the pages that a crash left dirty. It does not write those of a failed
 // fdatasync, which Linux marks clean and keeps: only eviction replaces them with the disk's content.
-func (directory directory) syncAndEvictFile(name string) error {
-	file, err := directory.fileSystem.Open(directory.getPath(name))
+func (directory Directory) SyncAndEvictFile(name string) error {
+	file, err := directory.FileSystem.Open(directory.GetPath(name))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.SyncData(), evictPages(file), file.Close()); err != nil {
-		return fmt.Errorf("sync and evict: path=%q: %w", directory.getPath(name), err)
+	if err := errors.Join(file.SyncData(), EvictPages(file), file.Close()); err != nil {
+		return fmt.Errorf("sync and evict: path=%q: %w", directory.GetPath(name), err)
 	}
 	return nil
 }
 
-// bypassPageCache returns a view of file, which no one else may use, whose reads come from the device. The page cache
+// BypassPageCache returns a view of file, which no one else may use, whose reads come from the device. The page cache
 // may outlive the sectors that it was read from. Direct I/O leaves the cached pages to other readers; a file system
 // without it has them evicted.
-func bypassPageCache(file vfs.File, buffers *buffer.Pool) (vfs.File, error) {
+func BypassPageCache(file vfs.File, buffers *buffer.Pool) (vfs.File, error) {
 	if enableDirectReads(file.Fd()) {
 		return &directFile{file, buffers}, nil
 	}
-	return file, evictPages(file)
+	return file, EvictPages(file)
 }
 
 // enableDirectReads reports whether page-aligned reads of descriptor now bypass the page cache.
@@ -61,7 +64,7 @@ func enableDirectReads(descriptor uintptr) bool {
 	// With data=journal or encryption, ext4 may accept O_DIRECT and ignore it.
 	var status unix.Statx_t
 	if unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && status.Mask&unix.STATX_DIOALIGN != 0 &&
-		(status.Dio_offset_align == 0 || max(status.Dio_offset_align, status.Dio_mem_align) > pageBytes) {
+		(status.Dio_offset_align == 0 || max(status.Dio_offset_align, status.Dio_mem_align) > PageBytes) {
 		return false
 	}
 	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
@@ -79,23 +82,40 @@ func (*directFile) Fd() uintptr { return vfs.InvalidFd }
 
 // ReadAt implements vfs.File.
 func (file *directFile) ReadAt(destination []byte, offset int64) (int, error) {
-	paddingBytes := int(offset % pageBytes)
-	alignedBytes := (paddingBytes + len(destination) + pageBytes - 1) / pageBytes * pageBytes
-	owner := file.buffers.Get(alignedBytes + pageBytes)
+	paddingBytes := int(offset % PageBytes)
+	alignedBytes := (paddingBytes + len(destination) + PageBytes - 1) / PageBytes * PageBytes
+	owner := file.buffers.Get(alignedBytes + PageBytes)
 	defer owner.Release()
-	pages := alignToPage(owner.Bytes())[:alignedBytes]
+	pages := AlignToPage(owner.Bytes())[:alignedBytes]
 	readBytes, err := file.File.ReadAt(pages, offset-int64(paddingBytes))
 	byteCount := copy(destination, pages[min(paddingBytes, readBytes):readBytes])
 	switch {
 	case byteCount == len(destination):
 		err = nil
-	case readBytes%pageBytes != 0 && errors.Is(err, unix.EINVAL): // os.File continues a short read at the unaligned end of the file.
+	case readBytes%PageBytes != 0 && errors.Is(err, unix.EINVAL): // os.File continues a short read at the unaligned end of the file.
 		err = io.EOF
 	}
 	return byteCount, err
 }
 
-// alignToPage returns memory from its first page boundary on.
-func alignToPage(memory []byte) []byte {
-	return memory[-uintptr(unsafe.Pointer(&memory[0]))%pageBytes:]
+// AlignToPage returns memory from its first page boundary on.
+func AlignToPage(memory []byte) []byte {
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%PageBytes:]
+}
+
+// ReadPageDirectly reads, past the page cache, the first page from offset on that is not a hole.
+func (directory Directory) ReadPageDirectly(name string, offset int64, page []byte) error {
+	file, err := directory.FileSystem.Open(directory.GetPath(name))
+	if err != nil {
+		return err
+	}
+	defer CloseQuietly(file)
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)                 // Only a file system without a disk refuses it.
+		_, _ = unix.Seek(int(descriptor), offset/PageBytes*PageBytes, unix.SEEK_DATA) // If only holes follow, it stays at 0.
+	}
+	if _, err := file.Read(page); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
 }

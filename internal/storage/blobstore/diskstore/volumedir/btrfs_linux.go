@@ -1,4 +1,4 @@
-package diskstore
+package volumedir
 
 import (
 	"os"
@@ -15,9 +15,9 @@ import (
 // Inode flags of linux/fs.h.
 const compressionFlag, noCopyOnWriteFlag = 0x4, 0x800000
 
-// disableCopyOnWrite makes btrfs overwrite the later files of the directory in place. It reports false on other file systems.
-func (directory directory) disableCopyOnWrite() (isDisabled bool, err error) {
-	err = directory.route(directory.path, func(_ vfs.FS, path string) error {
+// DisableCopyOnWrite makes btrfs overwrite the later files of the directory in place. It reports false on other file systems.
+func (directory Directory) DisableCopyOnWrite() (isDisabled bool, err error) {
+	err = directory.Route(directory.Path, func(_ vfs.FS, path string) error {
 		if getFileSystemMagic(path) != unix.BTRFS_SUPER_MAGIC {
 			return nil
 		}
@@ -32,9 +32,9 @@ func (directory directory) disableCopyOnWrite() (isDisabled bool, err error) {
 	return isDisabled && err == nil, err
 }
 
-// isCopyOnWrite needs a file on btrfs.
-func (directory directory) isCopyOnWrite(name string) (isCopyOnWrite bool, err error) {
-	err = directory.route(directory.getPath(name), func(_ vfs.FS, path string) error {
+// IsCopyOnWrite needs a file on btrfs.
+func (directory Directory) IsCopyOnWrite(name string) (isCopyOnWrite bool, err error) {
+	err = directory.Route(directory.GetPath(name), func(_ vfs.FS, path string) error {
 		return withInodeFlags(path, func(_ int, flags uint32) error { isCopyOnWrite = flags&noCopyOnWriteFlag == 0; return nil })
 	})
 	return isCopyOnWrite, err
@@ -45,7 +45,7 @@ func withInodeFlags(path string, use func(descriptor int, flags uint32) error) e
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(file)
+	defer CloseQuietly(file)
 	return fsutil.RetryOnEINTR(func() error {
 		flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
 		if err != nil {

@@ -1,4 +1,4 @@
-package diskstore
+package volumedir
 
 import (
 	"fmt"
@@ -21,16 +21,17 @@ var networkNames = map[uint32]string{
 	unix.CEPH_SUPER_MAGIC: "ceph", unix.V9FS_MAGIC: "9p",
 }
 
-func (directory directory) isOnCopyOnWriteFileSystem() (isCopyOnWrite bool) {
-	_ = directory.route(directory.path, func(_ vfs.FS, path string) error { // The first write reports an error of the path.
+// IsOnCopyOnWriteFileSystem reports whether an overwrite in the directory may need free space.
+func (directory Directory) IsOnCopyOnWriteFileSystem() (isCopyOnWrite bool) {
+	_ = directory.Route(directory.Path, func(_ vfs.FS, path string) error { // The first write reports an error of the path.
 		isCopyOnWrite = copyOnWriteNames[getFileSystemMagic(path)] != ""
 		return nil
 	})
 	return isCopyOnWrite
 }
 
-// checkFileSystemType refuses the file systems on which a promise of the store does not hold.
-func checkFileSystemType(path string) error { return checkFileSystemMagic(getFileSystemMagic(path)) }
+// CheckFileSystemType refuses the file systems on which a promise of the store does not hold.
+func CheckFileSystemType(path string) error { return checkFileSystemMagic(getFileSystemMagic(path)) }
 
 func getFileSystemMagic(path string) uint32 {
 	var status unix.Statfs_t
