@@ -13,7 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	uploadpath "github.com/coralreel/coralreel/internal/datapath/upload"
-	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/partialfile"
 )
 
@@ -68,7 +68,7 @@ func (body wholeBody) Read(buffer []byte) (int, error) {
 	byteCount, err := body.Reader.Read(buffer)
 	if errors.Is(err, io.EOF) && body.GetPosition().Offset != body.sizeBytes {
 		err = shortBodyError{body.GetPosition()}
-	} else if diskstore.IsRangeError(err) {
+	} else if badsector.IsRangeError(err) {
 		err = fmt.Errorf("%w: %w", errBadSector, err)
 	}
 	return byteCount, err

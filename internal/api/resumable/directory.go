@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/partialfile"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -90,7 +90,7 @@ func (service *Service) readRecords(path string) (map[string]record, error) {
 		switch state, err := (uploadFiles{service.fileSystem, path, key}).readRecord(); {
 		case err == nil:
 			records[key] = state
-		case errors.Is(err, errCorruptRecord) || diskstore.IsRangeError(err) || errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, errCorruptRecord) || badsector.IsRangeError(err) || errors.Is(err, fs.ErrNotExist):
 			service.options.Logger.Error("a resumable upload is lost", "upload", GetLabel(key), "error", err)
 		default:
 			return nil, err

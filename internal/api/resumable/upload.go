@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/partialfile"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -86,7 +86,7 @@ func (upload *upload) serveStep(request *wire.ResumableRequest, response *wire.R
 	if request.Step == wire.ResumableTerminate {
 		return upload.terminate()
 	}
-	if err := upload.scanData(); diskstore.IsRangeError(err) && !upload.record.hasID() {
+	if err := upload.scanData(); badsector.IsRangeError(err) && !upload.record.hasID() {
 		upload.markLost(err)
 		return errUnknown
 	} else if err != nil {

@@ -31,7 +31,7 @@ func listStoreGuards() []guard {
 			"TestMutationsDuringJoinAreReconciled",
 		},
 		{
-			"the store drops an unreadable record only on a working disk", storeDirectory + "badsector.go",
+			"the store drops an unreadable record only on a working disk", storeDirectory + "badsector/badsector.go",
 			"_, err = file.ReadAt(make([]byte, 1), 0)", "",
 			"TestDiskThatDiesDuringReplayLosesNothing",
 		},

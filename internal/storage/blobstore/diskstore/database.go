@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -46,7 +47,7 @@ var (
 // It is created by the first checkpoint, and reads as empty before.
 type database struct {
 	directory  volumedir.Directory
-	badSectors *badSectorTracker
+	badSectors *badsector.Tracker
 	cache      *pebble.Cache
 	onError    func(error) // receives the errors of Pebble's background goroutines
 	isStopping func() bool // ends the retries of waitForResources
@@ -366,7 +367,7 @@ func (database *database) close() error {
 
 // markCorruption adds errIndexCorrupt to the errors that a rebuild of the index resolves.
 func markCorruption(err error) error {
-	if errors.Is(err, errBadSector) { // It is not wrapped, because ErrCorrupt would blame a record.
+	if errors.Is(err, badsector.ErrBadSector) { // It is not wrapped, because ErrCorrupt would blame a record.
 		return fmt.Errorf("%w: %s", errIndexCorrupt, err.Error())
 	}
 	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)) {

@@ -16,7 +16,7 @@
 //     returning volume can break this; reconcile.go restores it before the volume serves.
 //  4. A video's index entries change only under its lock (videolocks.go). Readers take no such lock:
 //     after a failed checksum they check under the lock whether the record has moved.
-//  5. Only bytes that proved wrong, absent or unreadable on a working disk (badsector.go) cost a
+//  5. Only bytes that proved wrong, absent or unreadable on a working disk (package badsector) cost a
 //     record. Any other I/O error fails the volume and deletes nothing.
 //  6. A copy is dropped in favor of another only if that one was just fsynced or verified.
 //  7. A stalled volume (stall.go) hides no record until it fails. An operation that needs its disk

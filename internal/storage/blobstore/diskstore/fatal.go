@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -48,12 +49,12 @@ func (database *database) delayRetryAfterFatal() {
 }
 
 // indexFileSystem routes a failed directory fsync to Fatalf. Pebble would panic, possibly on one of
-// its own goroutines. It also gives tables the reads of checkedFile, and repeats a write that lacked
+// its own goroutines. It also gives tables the reads of CheckedFile, and repeats a write that lacked
 // space after the ballast is released, because Pebble cannot survive a failed write of its MANIFEST.
 type indexFileSystem struct {
 	vfs.FS
 	logger     pebbleLogger
-	badSectors *badSectorTracker
+	badSectors *badsector.Tracker
 }
 
 type indexDirectory struct {
@@ -86,9 +87,9 @@ func (fileSystem indexFileSystem) Open(name string, options ...vfs.OpenOption) (
 	if err != nil {
 		return nil, err
 	}
-	checked := &checkedFile{file, name, fileSystem.badSectors}
+	checked := &badsector.CheckedFile{File: file, Path: name, Tracker: fileSystem.badSectors}
 	if strings.HasSuffix(name, tableSuffix) {
-		return &tableFile{checkedFile: checked, cache: &fileSystem.logger.database.windows}, nil
+		return &tableFile{CheckedFile: checked, cache: &fileSystem.logger.database.windows}, nil
 	}
 	return checked, nil
 }

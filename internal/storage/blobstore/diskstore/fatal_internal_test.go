@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
@@ -20,7 +21,7 @@ func TestStoppedIndexPacesItsRetries(t *testing.T) {
 	var errorCount atomic.Int64
 	newDatabase := func(fileSystem vfs.FS) *database {
 		return &database{
-			directory: volumedir.Directory{FileSystem: fileSystem, Path: "/"}, badSectors: &badSectorTracker{}, fatal: make(chan struct{}),
+			directory: volumedir.Directory{FileSystem: fileSystem, Path: "/"}, badSectors: &badsector.Tracker{}, fatal: make(chan struct{}),
 			onError: func(error) { errorCount.Add(1) },
 		}
 	}

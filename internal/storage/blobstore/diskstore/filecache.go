@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -26,7 +27,7 @@ type fileCache struct {
 }
 
 type sharedFile struct {
-	checkedFile
+	badsector.CheckedFile
 	volume         *volume
 	number         uint32
 	referenceCount atomic.Int32
@@ -86,7 +87,7 @@ func (cache *fileCache) openFile(name volumedir.FileName) (*sharedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.volume.badSectors}, volume: cache.volume, number: name.Number}
+	file := &sharedFile{CheckedFile: badsector.CheckedFile{File: opened, Path: path, Tracker: cache.volume.badSectors}, volume: cache.volume, number: name.Number}
 	file.referenceCount.Store(1)
 	return file, nil
 }
@@ -127,6 +128,6 @@ func (cache *fileCache) close() {
 	cache.files = nil
 }
 
-func (volume *volume) wrapFile(file vfs.File, name volumedir.FileName) *checkedFile {
-	return &checkedFile{file, volume.GetPath(name.String()), volume.badSectors}
+func (volume *volume) wrapFile(file vfs.File, name volumedir.FileName) *badsector.CheckedFile {
+	return &badsector.CheckedFile{File: file, Path: volume.GetPath(name.String()), Tracker: volume.badSectors}
 }

@@ -26,7 +26,7 @@ func (volume *volume) openHandle() error {
 }
 
 // failIfReplaced fails the volume if its path leads to another directory, or its identity file was removed or replaced.
-// It leaves an I/O error to badSectorTracker.probeDisk.
+// It leaves an I/O error to Tracker.ProbeDisk.
 func (volume *volume) failIfReplaced() {
 	current, _, err := volume.readCodec()
 	if err == nil && *current != *volume.codec {

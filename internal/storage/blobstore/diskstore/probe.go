@@ -82,8 +82,8 @@ func (volume *volume) probeRead(page []byte) {
 	if number, sizeBytes := volume.index.drawSegment(); sizeBytes > 0 {
 		name, offset = volumedir.FileName{Number: number}.String(), rand.N(sizeBytes) // A random position misses the drive's own cache.
 	}
-	if volume.ReadPageDirectly(name, offset, page) != nil && volume.badSectors.probeDisk() != nil {
-		if err := volume.badSectors.probeDisk(); err != nil {
+	if volume.ReadPageDirectly(name, offset, page) != nil && volume.badSectors.ProbeDisk() != nil {
+		if err := volume.badSectors.ProbeDisk(); err != nil {
 			_ = volume.handleError(fmt.Errorf("probe the disk: %w", err)) // It is logged.
 		}
 	}

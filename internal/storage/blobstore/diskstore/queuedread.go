@@ -43,7 +43,7 @@ func (reader queuedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if mayBeCached && monitor.ReadFromPageCache(file.File, buffer, offset) {
 		return len(buffer), nil
 	}
-	return reader.runRequest(offset, func() (int, error) { return file.readFromDisk(buffer, offset) })
+	return reader.runRequest(offset, func() (int, error) { return file.ReadFromDisk(buffer, offset) })
 }
 
 // loadWindow occupies the disk until the window's last byte has arrived. Concurrent ranges of one view share the

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -111,7 +112,7 @@ func (volume *volume) updateSegmentFile(number uint32, update func(vfs.File) err
 	} else if err != nil {
 		return err
 	}
-	if err = update(volume.wrapFile(file, volumedir.FileName{Number: number})); errors.Is(err, errBadSector) {
+	if err = update(volume.wrapFile(file, volumedir.FileName{Number: number})); errors.Is(err, badsector.ErrBadSector) {
 		volume.markSegmentDamaged(number) // Its compaction makes the update unnecessary.
 		err = nil
 	}
@@ -158,7 +159,7 @@ func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 func (volume *volume) voidRecords(file vfs.File, positions []position) error {
 	for _, at := range positions {
 		record, err := volume.codec.readHeader(file, at)
-		if errors.Is(err, errBadSector) { // The header may become readable again, so it must go with its segment.
+		if errors.Is(err, badsector.ErrBadSector) { // The header may become readable again, so it must go with its segment.
 			volume.markSegmentDamaged(at.Segment)
 		}
 		if errors.Is(err, blobstore.ErrCorrupt) {

@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -56,7 +57,7 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 		return result, fmt.Errorf("lock the directory: %w", err)
 	}
 	volume.lock = lock
-	volume.badSectors = newBadSectorTracker(volume.Directory, volume.monitor)
+	volume.badSectors = badsector.NewTracker(volume.Directory, volume.monitor)
 	volume.files = fileCache{volume: volume, files: map[volumedir.FileName]*sharedFile{}}
 	volume.log.volume, volume.log.leaderLeft.L = volume, &volume.log.mutex
 	volume.initializeSpace()
@@ -261,7 +262,7 @@ func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) erro
 			from = start
 		}
 		if isTail := start != (position{}) || !isRebuild && number == segments[len(segments)-1]; isTail {
-			replayer.volume.badSectors.addTail(replayer.volume.GetPath(volumedir.FileName{Number: number}.String()), int64(from.Offset))
+			replayer.volume.badSectors.AddTail(replayer.volume.GetPath(volumedir.FileName{Number: number}.String()), int64(from.Offset))
 		}
 		if err := replayer.replaySegment(from); err != nil {
 			return fmt.Errorf("replay segment=%d: %w", number, err)

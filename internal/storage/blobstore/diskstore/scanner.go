@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -77,7 +78,7 @@ func (scanner *scanner) skipToNextMagic(source []byte) {
 func (scanner *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
 	if offset < scanner.windowOffset || offset+int64(minimumBytes) > scanner.windowOffset+int64(len(scanner.window)) {
 		byteCount, err := scanner.file.ReadAt(scanner.window[:scanWindowBytes], offset)
-		if errors.Is(err, errBadSector) {
+		if errors.Is(err, badsector.ErrBadSector) {
 			byteCount, err = scanner.readPages(scanner.window[:scanWindowBytes], offset)
 		}
 		scanner.window, scanner.windowOffset = scanner.window[:byteCount], offset
@@ -94,7 +95,7 @@ func (scanner *scanner) readPages(buffer []byte, offset int64) (totalBytes int, 
 		start := offset + int64(totalBytes)
 		page := buffer[totalBytes:min(len(buffer), totalBytes+volumedir.PageBytes-int(start%volumedir.PageBytes))]
 		var byteCount int
-		if byteCount, err = scanner.file.ReadAt(page, start); errors.Is(err, errBadSector) {
+		if byteCount, err = scanner.file.ReadAt(page, start); errors.Is(err, badsector.ErrBadSector) {
 			clear(page)
 			byteCount, err, scanner.hasBadSector = len(page), nil, true
 		}

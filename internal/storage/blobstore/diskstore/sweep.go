@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 )
 
 // Pebble reads one block of 4 KiB for each lookup, which is a seek on a hard disk. A sweep looks videos up in the order of
@@ -92,7 +93,7 @@ func (cache *windowCache) addWindow(added tableWindow) {
 
 // tableFile is an immutable table of the index.
 type tableFile struct {
-	*checkedFile
+	*badsector.CheckedFile
 	cache *windowCache
 	// hasReadError ends the use of windows, so that a bad sector affects only the blocks in it.
 	hasReadError atomic.Bool
@@ -110,7 +111,7 @@ func (file *tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 			return copiedBytes, nil
 		}
 	}
-	return file.checkedFile.ReadAt(buffer, offset)
+	return file.CheckedFile.ReadAt(buffer, offset)
 }
 
 // loadWindow returns nil after an error.

@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -51,7 +52,7 @@ type volume struct {
 	codec               *codec
 	index               *index
 	files               fileCache
-	badSectors          *badSectorTracker
+	badSectors          *badsector.Tracker
 	log                 segmentLog
 	space               spaceBudget
 

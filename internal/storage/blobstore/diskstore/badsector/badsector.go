@@ -1,4 +1,5 @@
-package diskstore
+// Package badsector tells an unreadable range of a working disk, which costs only its records, from a dead disk.
+package badsector
 
 import (
 	"errors"
@@ -16,9 +17,9 @@ import (
 // maxBadSectorCount is the number of unreadable positions above which a disk counts as dead.
 const maxBadSectorCount = 1024
 
-// errBadSector reports a range that a working disk cannot read. It is an ErrFileDamaged, so the record
+// ErrBadSector reports a range that a working disk cannot read. It is an ErrFileDamaged, so the record
 // counts as corrupt, and compaction of its segment finds the other records in that sector.
-var errBadSector = fmt.Errorf("bad sector: %w", volumedir.ErrFileDamaged)
+var ErrBadSector = fmt.Errorf("bad sector: %w", volumedir.ErrFileDamaged)
 
 // IsRangeError reports whether the cause of err can be confined to the range that was read. A buffered read returns
 // EIO for every error of the device, but a direct one returns the errno of blk_errors in Linux's block/blk-core.c.
@@ -34,7 +35,7 @@ func IsRangeError(err error) bool {
 		syscall.ETIME,     // BLK_STS_DURATION_LIMIT: the drive has ended those retries itself
 		syscall.EBADMSG,   // EFSBADCRC of ext4, XFS and F2FS, as in a block of the file's extent tree
 		syscall.EUCLEAN,   // their EFSCORRUPTED
-		syscall.EBADE,     // ECKSUM of ZFS. As BLK_STS_RESV_CONFLICT it also fails probeDisk.
+		syscall.EBADE,     // ECKSUM of ZFS. As BLK_STS_RESV_CONFLICT it also fails ProbeDisk.
 	}, errno)
 }
 
@@ -44,23 +45,24 @@ func isDiskError(err error) bool {
 	return isErrno && !volumedir.IsShortage(err)
 }
 
-// checkedFile is a segment, a blob or a table of the index. It returns errBadSector in place of an error
+// CheckedFile is a segment, a blob or a table of the index. It returns ErrBadSector in place of an error
 // whose cause is a range that a working disk cannot read.
-type checkedFile struct {
+type CheckedFile struct {
 	vfs.File
-	path       string
-	badSectors *badSectorTracker
+	Path    string
+	Tracker *Tracker
 }
 
 // ReadAt implements vfs.File.
-func (file *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if file.badSectors.monitor.ReadFromPageCache(file.File, buffer, offset) {
+func (file *CheckedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if file.Tracker.monitor.ReadFromPageCache(file.File, buffer, offset) {
 		return len(buffer), nil
 	}
-	return file.readFromDisk(buffer, offset)
+	return file.ReadFromDisk(buffer, offset)
 }
 
-func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) {
+// ReadFromDisk is ReadAt without the attempt to read from the page cache first.
+func (file *CheckedFile) ReadFromDisk(buffer []byte, offset int64) (int, error) {
 	byteCount, err := file.File.ReadAt(buffer, offset)
 	if isDiskError(err) {
 		return file.retryRead(buffer, offset, err)
@@ -69,19 +71,19 @@ func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) 
 }
 
 // WriteAt implements vfs.File. The kernel reads a page before it overwrites a part of it.
-func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
+func (file *CheckedFile) WriteAt(data []byte, offset int64) (int, error) {
 	byteCount, err := file.File.WriteAt(data, offset)
 	if IsRangeError(err) {
 		pageOffset := offset % volumedir.PageBytes // After a failed append, only these bytes of the page are within the file.
-		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, errBadSector) {
+		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, ErrBadSector) {
 			return byteCount, readErr
 		}
 	}
 	return byteCount, err
 }
 
-// badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
-type badSectorTracker struct {
+// Tracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
+type Tracker struct {
 	directory volumedir.Directory
 	monitor   *diskmonitor.Monitor
 
@@ -92,9 +94,9 @@ type badSectorTracker struct {
 	tailPages map[string]int64
 }
 
-// newBadSectorTracker returns the tracker of the volume in directory.
-func newBadSectorTracker(directory volumedir.Directory, monitor *diskmonitor.Monitor) *badSectorTracker {
-	return &badSectorTracker{directory: directory, monitor: monitor, sectors: map[filePage]struct{}{}, tailPages: map[string]int64{}}
+// NewTracker returns the tracker of the volume in directory.
+func NewTracker(directory volumedir.Directory, monitor *diskmonitor.Monitor) *Tracker {
+	return &Tracker{directory: directory, monitor: monitor, sectors: map[filePage]struct{}{}, tailPages: map[string]int64{}}
 }
 
 type filePage struct {
@@ -102,28 +104,28 @@ type filePage struct {
 	pageIndex int64
 }
 
-// retryRead follows a ReadAt that returned firstErr. It returns errBadSector only if
+// retryRead follows a ReadAt that returned firstErr. It returns ErrBadSector only if
 // the disk reads another file and then fails the same read again, so a transient error costs nothing.
-func (file *checkedFile) retryRead(buffer []byte, offset int64, firstErr error) (int, error) {
-	tracker, path := file.badSectors, file.path
-	if err := tracker.probeDisk(); err != nil {
+func (file *CheckedFile) retryRead(buffer []byte, offset int64, firstErr error) (int, error) {
+	tracker, path := file.Tracker, file.Path
+	if err := tracker.ProbeDisk(); err != nil {
 		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, firstErr, err)
 	}
 	byteCount, err := file.File.ReadAt(buffer, offset)
 	if !IsRangeError(err) {
 		return byteCount, err
 	}
-	if probeErr := tracker.probeDisk(); probeErr != nil {
+	if probeErr := tracker.ProbeDisk(); probeErr != nil {
 		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, err, probeErr)
 	}
 	if !tracker.addSector(filePage{path, offset / volumedir.PageBytes}) {
 		return 0, fmt.Errorf("badSectorCount exceeds %d: %w", maxBadSectorCount, err)
 	}
-	return 0, fmt.Errorf("read path=%q offset=%d length=%d: %w", path, offset, len(buffer), errBadSector)
+	return 0, fmt.Errorf("read path=%q offset=%d length=%d: %w", path, offset, len(buffer), ErrBadSector)
 }
 
-// probeDisk reads the identity file from the disk, not from the page cache. It needs no free space.
-func (tracker *badSectorTracker) probeDisk() error {
+// ProbeDisk reads the identity file from the disk, not from the page cache. It needs no free space.
+func (tracker *Tracker) ProbeDisk() error {
 	file, err := tracker.directory.FileSystem.Open(tracker.directory.GetPath(volumedir.IdentityFileName))
 	if err != nil {
 		return err
@@ -136,7 +138,7 @@ func (tracker *badSectorTracker) probeDisk() error {
 	return err
 }
 
-func (tracker *badSectorTracker) addSector(page filePage) (isWithinLimit bool) {
+func (tracker *Tracker) addSector(page filePage) (isWithinLimit bool) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if tailPage, hasTail := tracker.tailPages[page.path]; hasTail {
@@ -149,7 +151,8 @@ func (tracker *badSectorTracker) addSector(page filePage) (isWithinLimit bool) {
 	return true
 }
 
-func (tracker *badSectorTracker) addTail(path string, offset int64) {
+// AddTail records that the log's tail starts at offset in the segment at path.
+func (tracker *Tracker) AddTail(path string, offset int64) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.tailPages[path] = offset / volumedir.PageBytes
