@@ -14,7 +14,7 @@ func listRepairGuards() []guard {
 		},
 		{
 			"the scrubber finds the records whose headers are corrupt", storeDirectory + "scrub.go",
-			"scanner.skippedBytes != segment.SkippedBytes", "false",
+			"scanner.SkippedBytes != segment.SkippedBytes", "false",
 			"TestScrubRemovesExactlyTheDamagedRecords",
 		},
 	}

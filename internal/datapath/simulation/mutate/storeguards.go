@@ -157,7 +157,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store takes no corrupt checkpointed record for a torn commit", storeDirectory + "truncation.go",
-			"records.skippedBytes > recordedBytes", "recordedBytes == 0",
+			"records.SkippedBytes > recordedBytes", "recordedBytes == 0",
 			"TestCorruptCheckpointedTombstoneClearsValuesInRebuild",
 		},
 		{

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -23,14 +24,14 @@ var errVolumeCopied = errors.New("the files of the volume were copied or restore
 // checkpointDocument is rewritten after each checkpoint. Unlike the files of the index it has a fixed name, so a
 // restore replaces it, and its DocumentStamp then shows the copy.
 type checkpointDocument struct {
-	FormatVersion int      `json:"format_version"`
-	LogEnd        position `json:"log_end"`
+	FormatVersion int                `json:"format_version"`
+	LogEnd        logformat.Position `json:"log_end"`
 	// SegmentEnds has the size of each segment with live records.
-	SegmentEnds []position `json:"segment_ends,omitempty"`
+	SegmentEnds []logformat.Position `json:"segment_ends,omitempty"`
 	// SkippedBytes has each segmentUsage.SkippedBytes above zero, by segment.
 	SkippedBytes map[uint32]int64 `json:"skipped_bytes,omitempty"`
 	// RebuildEnd is the end of the log in the index while a rebuild is unfinished.
-	RebuildEnd position `json:"rebuild_end,omitzero"`
+	RebuildEnd logformat.Position `json:"rebuild_end,omitzero"`
 }
 
 func hasCopiedDocument(directory volumedir.Directory) (bool, error) {
@@ -43,7 +44,7 @@ func hasCopiedDocument(directory volumedir.Directory) (bool, error) {
 // corrupt. Compaction may have removed the drops that followed that checkpoint.
 func (volume *volume) checkCheckpointIsLatest(latest checkpointDocument) error {
 	expectedLogEnd := cmp.Or(latest.RebuildEnd, latest.LogEnd)
-	if logEnd := volume.index.summary.LogEnd; logEnd.isBefore(expectedLogEnd) {
+	if logEnd := volume.index.summary.LogEnd; logEnd.IsBefore(expectedLogEnd) {
 		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", errIndexCorrupt, logEnd, expectedLogEnd)
 	}
 	return nil
@@ -97,7 +98,7 @@ func (volume *volume) dropReplicasWithoutBlob(blobs map[uint32]bool) error {
 			return err
 		}
 		replica, _ := entry.findRecord(blobstore.KindReplica, 0)
-		volume.index.applyOperations([]*operation{{header: newDropHeader(replica.getKey(id), replica.position), entry: &entry}})
+		volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(replica.getKey(id), replica.Position), entry: &entry}})
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func (volume *volume) restoreBallast() error {
 func (volume *volume) commitWithBallast(operations []*operation) {
 	volume.log.commitOperations(operations)
 	first := slices.IndexFunc(operations, func(op *operation) bool { return errors.Is(op.err, blobstore.ErrFull) })
-	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return op.getInlineBytes() > 0 }) {
+	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return op.GetInlineBytes() > 0 }) {
 		return
 	}
 	for _, op := range operations[first:] {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // Keys of the database. Numbers in keys are big-endian, and those in values little-endian.
@@ -62,7 +63,7 @@ func encodeDigests(digests *[blobstore.BucketCount]blobstore.Digest) (encoded []
 // checkpoint is a consistent copy of everything that changed since the previous one.
 type checkpoint struct {
 	version                    uint64
-	logEnd                     position
+	logEnd                     logformat.Position
 	document                   checkpointDocument
 	tailRecordCount, tailBytes int64
 	metadata                   map[string][]byte   // 'c', 'd' and 's' keys
@@ -94,7 +95,7 @@ func (index *index) captureCheckpoint() *checkpoint {
 	}
 	for number, segment := range index.segments {
 		if segment.LiveBytes > 0 {
-			captured.document.SegmentEnds = append(captured.document.SegmentEnds, position{number, uint32(segment.SizeBytes)})
+			captured.document.SegmentEnds = append(captured.document.SegmentEnds, logformat.Position{Segment: number, Offset: uint32(segment.SizeBytes)})
 		}
 		if segment.SkippedBytes > 0 {
 			captured.document.SkippedBytes[number] = segment.SkippedBytes
@@ -192,7 +193,7 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	index.checkpointEnd = captured.document.LogEnd
 	index.tailRecordCount -= captured.tailRecordCount
 	index.tailBytes -= captured.tailBytes
-	index.sealedTailEnds = slices.DeleteFunc(index.sealedTailEnds, func(end position) bool { return !captured.logEnd.isBefore(end) })
+	index.sealedTailEnds = slices.DeleteFunc(index.sealedTailEnds, func(end logformat.Position) bool { return !captured.logEnd.IsBefore(end) })
 	for number, persisted := range captured.changes {
 		group := index.groups[number]
 		group.changes = append([]change(nil), group.changes[len(persisted):]...)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -43,12 +44,12 @@ type runRecord struct {
 type recordRun []runRecord
 
 // getVoid returns the longest void record that spans the first records of the run. It has the zero Key.
-func (run recordRun) getVoid() header {
-	void, isBatchStart := header{action: actionVoid}, false
+func (run recordRun) getVoid() logformat.Header {
+	void, isBatchStart := logformat.Header{Action: logformat.ActionVoid}, false
 	for _, record := range run {
 		isBatchStart = isBatchStart || record.isBatchStart
 		if length, exists := getVoidLength(record.end - run[0].start); exists {
-			void.length, void.isBatchStart = length, isBatchStart
+			void.Length, void.IsBatchStart = length, isBatchStart
 		}
 	}
 	return void
@@ -61,9 +62,9 @@ func countWholePageBytes(hole byteRange) int64 {
 
 // getVoidLength returns the length of the void record that occupies exactly recordBytes, if there is one.
 func getVoidLength(recordBytes int64) (length uint32, exists bool) {
-	storedBytes := recordBytes - headerBytes
-	payloadBytes := storedBytes - (storedBytes+storedBlockBytes-1)/storedBlockBytes*checksumBytes
-	return uint32(payloadBytes), payloadBytes >= 0 && getStoredBytes(payloadBytes) == storedBytes
+	storedBytes := recordBytes - logformat.HeaderBytes
+	payloadBytes := storedBytes - (storedBytes+logformat.StoredBlockBytes-1)/logformat.StoredBlockBytes*logformat.ChecksumBytes
+	return uint32(payloadBytes), payloadBytes >= 0 && logformat.GetStoredBytes(payloadBytes) == storedBytes
 }
 
 // getMaxMoveBytes returns the live bytes that one step may relocate. It leaves space for the other records of their videos.
@@ -151,10 +152,10 @@ func (store *DiskStore) coalesceSegment(volume *volume, number uint32) error {
 }
 
 // listReplayStarts returns the ends of the log according to the stored index, the checkpoint file and the next checkpoint.
-func (index *index) listReplayStarts() []position {
+func (index *index) listReplayStarts() []logformat.Position {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
-	return []position{index.storedLogEnd, index.checkpointEnd, index.summary.LogEnd}
+	return []logformat.Position{index.storedLogEnd, index.checkpointEnd, index.summary.LogEnd}
 }
 
 // segmentCoalescing frees the runs within the first sizeBytes of a sealed segment.
@@ -164,7 +165,7 @@ type segmentCoalescing struct {
 	number       uint32
 	file         vfs.File
 	sizeBytes    int64
-	replayStarts []position
+	replayStarts []logformat.Position
 	movedBytes   int64
 }
 
@@ -180,9 +181,9 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 		return visit(finished)
 	}
 	return volume.withReopenedFile(volumedir.FileName{Number: coalescing.number}, func(file *sharedFile) error {
-		err := newScanner(volume.codec, file, position{Segment: coalescing.number}).scanRecords(func(record *header, at position) error {
-			current := runRecord{start: int64(at.Offset), end: int64(at.Offset) + record.getRecordBytes(), isBatchStart: record.isBatchStart}
-			if record.action == actionDrop || current.end > coalescing.sizeBytes {
+		err := logformat.NewScanner(volume.codec, file, logformat.Position{Segment: coalescing.number}).ScanRecords(func(record *logformat.Header, at logformat.Position) error {
+			current := runRecord{start: int64(at.Offset), end: int64(at.Offset) + record.GetRecordBytes(), isBatchStart: record.IsBatchStart}
+			if record.Action == logformat.ActionDrop || current.end > coalescing.sizeBytes {
 				return nil
 			}
 			entry, err := volume.index.appendEntry(nil, &record.ID)
@@ -192,7 +193,7 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 			if current.liveBytes = entry.findLiveBytes(at); current.liveBytes > 0 {
 				current.liveID = new(record.ID)
 			}
-			current.isTombstone = record.action == actionPut && record.Kind == blobstore.KindTombstone
+			current.isTombstone = record.Action == logformat.ActionPut && record.Kind == blobstore.KindTombstone
 			if isNeeded, err := volume.isNeededByReplay(record, entry); isNeeded || err != nil || current.liveBytes > maxLiveRecordBytes {
 				return err
 			}
@@ -211,11 +212,11 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 
 // isNeededByReplay reports the last copy of a dropped tombstone. A start does without one in place, because it removes the
 // overwritten record together with the run, unless the stored index lists the tombstone, which would then count as lost.
-func (volume *volume) isNeededByReplay(record *header, entry locations) (bool, error) {
-	if record.action != actionPut || record.Kind != blobstore.KindTombstone || entry.hasKind(blobstore.KindTombstone) {
+func (volume *volume) isNeededByReplay(record *logformat.Header, entry locations) (bool, error) {
+	if record.Action != logformat.ActionPut || record.Kind != blobstore.KindTombstone || entry.hasKind(blobstore.KindTombstone) {
 		return false, nil
 	}
-	if !record.isInPlace || len(entry) > 0 { // With an entry, its commit may be in progress.
+	if !record.IsInPlace || len(entry) > 0 { // With an entry, its commit may be in progress.
 		return true, nil
 	}
 	stored, err := volume.index.database.appendLocations(nil, encodeVideoKey(prefixEntry, &record.ID))
@@ -249,8 +250,8 @@ func (coalescing *segmentCoalescing) getFreedRange(void voidRecord) byteRange {
 func (coalescing *segmentCoalescing) measureRun(run recordRun) (freedBytes, liveBytes int64) {
 	var holeBytes int64
 	for _, record := range run {
-		if liveBytes += record.liveBytes; record.liveBytes <= headerBytes {
-			holeBytes += countWholePageBytes(byteRange{record.start + headerBytes, record.end})
+		if liveBytes += record.liveBytes; record.liveBytes <= logformat.HeaderBytes {
+			holeBytes += countWholePageBytes(byteRange{record.start + logformat.HeaderBytes, record.end})
 		}
 	}
 	return countWholePageBytes(coalescing.getFreedRange(coalescing.newVoidRecord(run))) - holeBytes, liveBytes
@@ -323,15 +324,15 @@ func (coalescing *segmentCoalescing) relocateInSteps(run recordRun) error {
 
 // voidRecord is the header that replaces the first of a run.
 type voidRecord struct {
-	header
-	at position
+	logformat.Header
+	at logformat.Position
 }
 
 func (coalescing *segmentCoalescing) newVoidRecord(run recordRun) voidRecord {
-	return voidRecord{run.getVoid(), position{coalescing.number, uint32(run[0].start)}}
+	return voidRecord{run.getVoid(), logformat.Position{Segment: coalescing.number, Offset: uint32(run[0].start)}}
 }
 
-func (void *voidRecord) getHole() byteRange { return getPayloadRange(void.at, void.getRecordBytes()) }
+func (void *voidRecord) getHole() byteRange { return getPayloadRange(void.at, void.GetRecordBytes()) }
 
 func (coalescing *segmentCoalescing) writeVoidRecords(voids ...voidRecord) error {
 	volume, file := coalescing.volume, coalescing.file
@@ -342,7 +343,7 @@ func (coalescing *segmentCoalescing) writeVoidRecords(voids ...voidRecord) error
 		return err
 	}
 	for _, void := range voids {
-		if _, err := file.WriteAt(volume.codec.appendHeader(nil, &void.header, void.at), int64(void.at.Offset)); err != nil {
+		if _, err := file.WriteAt(volume.codec.AppendHeader(nil, &void.Header, void.at), int64(void.at.Offset)); err != nil {
 			return err
 		}
 	}
@@ -381,7 +382,7 @@ func (volume *volume) dropCoalescedRecords(voidRanges map[uint32][]byteRange) er
 			for _, video := range listed {
 				for _, record := range slices.Clone(video.entry) {
 					if containsOffset(voidRanges[record.Segment], int64(record.Offset)) {
-						volume.index.applyOperations([]*operation{{header: newDropHeader(record.getKey(video.id), record.position), entry: &video.entry}})
+						volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(record.getKey(video.id), record.Position), entry: &video.entry}})
 					}
 				}
 			}

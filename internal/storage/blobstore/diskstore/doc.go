@@ -1,6 +1,6 @@
 // Package diskstore implements blobstore.Store on the disks of one node.
 //
-// Each directory is a volume: an append-only log of segment files (record.go), one blob file per staged
+// Each directory is a volume: an append-only log of segment files (package logformat), one blob file per staged
 // replica (staged.go), and an index that maps a video to its records (index.go). The log is authoritative. The
 // index is a checkpoint in Pebble plus the changes since then in memory; a restart replays those from the tail
 // of the log, and a lost index is a tail that starts at zero.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -49,8 +50,8 @@ func (store *DiskStore) countOverdueVolumes() (overdueCount int64) {
 // byteRange is the interval [start, end) of a file.
 type byteRange struct{ start, end int64 }
 
-func getPayloadRange(at position, recordBytes int64) byteRange {
-	return byteRange{int64(at.Offset) + headerBytes, int64(at.Offset) + recordBytes}
+func getPayloadRange(at logformat.Position, recordBytes int64) byteRange {
+	return byteRange{int64(at.Offset) + logformat.HeaderBytes, int64(at.Offset) + recordBytes}
 }
 
 // isCheaperToCompact bounds the erasures in a segment by its live bytes. Each costs a system call, and often a write to
@@ -163,7 +164,7 @@ func (volume *volume) eraseSegment(erasure *segmentErasure) error {
 		}
 	}
 	for _, dead := range snapshot.deadRecords {
-		ranges = append(ranges, getPayloadRange(dead.position, dead.getSegmentBytes()))
+		ranges = append(ranges, getPayloadRange(dead.Position, dead.getSegmentBytes()))
 	}
 	return volume.updateSegmentFile(number, func(file vfs.File) error {
 		if err := volume.markBeforeErasure(number); err != nil {
@@ -185,19 +186,19 @@ func (volume *volume) eraseSegment(erasure *segmentErasure) error {
 func (volume *volume) findDeadRanges(file *sharedFile, number uint32, usage segmentUsage) (ranges []byteRange, isComplete bool, err error) {
 	var gaps []byteRange
 	var end, liveBytes int64
-	err = newScanner(volume.codec, file, position{Segment: number}).scanRecords(func(record *header, at position) error {
+	err = logformat.NewScanner(volume.codec, file, logformat.Position{Segment: number}).ScanRecords(func(record *logformat.Header, at logformat.Position) error {
 		if volume.pauseReclamation(); int64(at.Offset) >= usage.SizeBytes {
 			return nil // The record may be written but not indexed yet.
 		}
 		if int64(at.Offset) > end {
 			gaps = append(gaps, byteRange{end, int64(at.Offset)})
 		}
-		end = min(int64(at.Offset)+record.getRecordBytes(), usage.SizeBytes)
+		end = min(int64(at.Offset)+record.GetRecordBytes(), usage.SizeBytes)
 		entry, err := volume.index.appendEntry(nil, &record.ID)
 		liveRecordBytes := entry.findLiveBytes(at)
 		liveBytes += liveRecordBytes
 		// The payload after a tombstone in place is dead.
-		if payload := getPayloadRange(at, end-int64(at.Offset)); liveRecordBytes <= headerBytes && payload.start < payload.end {
+		if payload := getPayloadRange(at, end-int64(at.Offset)); liveRecordBytes <= logformat.HeaderBytes && payload.start < payload.end {
 			ranges = append(ranges, payload)
 		}
 		return err
@@ -217,9 +218,9 @@ func zeroRange(file vfs.File, dead byteRange) error {
 	if volumedir.PunchHole(file.Fd(), dead.start, dead.end-dead.start) == nil {
 		return nil
 	}
-	zeros := make([]byte, min(transferBytes, dead.end-dead.start))
-	for offset := dead.start; offset < dead.end; offset += transferBytes {
-		if _, err := file.WriteAt(zeros[:min(transferBytes, dead.end-offset)], offset); err != nil {
+	zeros := make([]byte, min(logformat.TransferBytes, dead.end-dead.start))
+	for offset := dead.start; offset < dead.end; offset += logformat.TransferBytes {
+		if _, err := file.WriteAt(zeros[:min(logformat.TransferBytes, dead.end-offset)], offset); err != nil {
 			return err
 		}
 	}

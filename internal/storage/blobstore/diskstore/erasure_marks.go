@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -172,28 +173,28 @@ func (replayer *replayer) dropErasedRecords(number uint32, voidRanges map[uint32
 		return err
 	}
 	defer file.release()
-	records := newScanner(volume.codec, file, position{Segment: number})
+	records := logformat.NewScanner(volume.codec, file, logformat.Position{Segment: number})
 	defer replayer.checkMarkedSegment(records)
-	return records.scanRecords(func(record *header, at position) error {
+	return records.ScanRecords(func(record *logformat.Header, at logformat.Position) error {
 		if volume.isStoreClosed.Load() {
 			return errClosed
 		}
-		if record.action == actionVoid && record.Key == (blobstore.Key{}) {
-			voidRanges[number] = append(voidRanges[number], byteRange{int64(at.Offset), int64(at.Offset) + record.getRecordBytes()})
+		if record.Action == logformat.ActionVoid && record.Key == (blobstore.Key{}) {
+			voidRanges[number] = append(voidRanges[number], byteRange{int64(at.Offset), int64(at.Offset) + record.GetRecordBytes()})
 		}
-		if record.isInPlace {
+		if record.IsInPlace {
 			return replayer.recoverTombstoneInPlace(record, at)
 		}
-		if record.action != actionPut || record.getInlineBytes() == 0 {
+		if record.Action != logformat.ActionPut || record.GetInlineBytes() == 0 {
 			return nil
 		}
 		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
-		if err := payload.verifyBlocks(records, volume.buffers, volume.getMaxReadBytes()); !errors.Is(err, blobstore.ErrCorrupt) {
+		if err := payload.VerifyBlocks(records, volume.buffers, volume.getMaxReadBytes()); !errors.Is(err, blobstore.ErrCorrupt) {
 			return err
 		}
 		entry, err := volume.index.appendEntry(nil, &record.ID)
-		if indexed, isFound := entry.findRecord(record.Kind, record.Fragment); isFound && indexed.position == at {
-			volume.index.applyOperations([]*operation{{header: newDropHeader(record.Key, at), entry: &entry}})
+		if indexed, isFound := entry.findRecord(record.Kind, record.Fragment); isFound && indexed.Position == at {
+			volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(record.Key, at), entry: &entry}})
 		}
 		return err
 	})

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
 const (
-	HeaderBytes          = headerBytes
+	HeaderBytes          = logformat.HeaderBytes
 	MaxOpenFileCount     = maxOpenFileCount
 	MaxReplayRecordCount = maxReplayRecordCount
 )

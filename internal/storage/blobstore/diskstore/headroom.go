@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -25,7 +26,7 @@ const (
 	maxReclamationWait       = 2 * time.Second
 	reclamationWaitBackoff   = 10 * time.Second
 	reclamationRetryInterval = 20 * time.Millisecond
-	maxRetriedTombstoneCount = volumedir.PageBytes / headerBytes
+	maxRetriedTombstoneCount = volumedir.PageBytes / logformat.HeaderBytes
 
 	// indexEntryBytes estimates the size of an entry in a table of the index.
 	indexEntryBytes = 110
@@ -46,7 +47,7 @@ type relocationHeadroom struct {
 // getDeletionBytes returns the space for the tombstones of a fraction of the records.
 func (volume *volume) getDeletionBytes(usage *volumeUsage) int64 {
 	recordCount := usage.RecordCounts[blobstore.KindReplica] + usage.RecordCounts[blobstore.KindFragment] + usage.RecordCounts[blobstore.KindCommitMarker]
-	return min(recordCount*headerBytes/recordsPerHeadroomTombstone, volume.space.getSegmentBytes()/2)
+	return min(recordCount*logformat.HeaderBytes/recordsPerHeadroomTombstone, volume.space.getSegmentBytes()/2)
 }
 
 func (volume *volume) getTombstoneHeadroomBytes() int64 {
@@ -72,7 +73,7 @@ func (volume *volume) isBlockingTombstones() bool {
 }
 
 func isTombstoneWrite(op *operation) bool {
-	return op.action == actionPut && op.Kind == blobstore.KindTombstone
+	return op.Action == logformat.ActionPut && op.Kind == blobstore.KindTombstone
 }
 
 // freesPage reports a tombstone whose video has a record on the volume that frees a page without any relocation.
@@ -88,7 +89,7 @@ func isDelete(op *operation) bool { return isTombstoneWrite(op) && !op.ID.IsAbor
 func (volume *volume) leavesHeadroom(operations []*operation, pendingBytes int64) bool {
 	headroomBytes := volume.getRelocationHeadroomBytes()
 	switch {
-	case operations[0].isRelocation || operations[0].isInPlace || slices.ContainsFunc(operations, freesPage):
+	case operations[0].isRelocation || operations[0].IsInPlace || slices.ContainsFunc(operations, freesPage):
 		return true
 	case !slices.ContainsFunc(operations, isTombstoneWrite):
 		return !volume.hasSpaceOnlyForTombstones()
@@ -114,7 +115,7 @@ func (volume *volume) commitAboveHeadroom(operations []*operation) {
 		return
 	}
 	if !volume.hasFullBallast() {
-		recordBytes := int64(len(operations)) * headerBytes
+		recordBytes := int64(len(operations)) * logformat.HeaderBytes
 		pendingBytes := volume.space.headroom.pendingBytes.Add(recordBytes)
 		defer volume.space.headroom.pendingBytes.Add(-recordBytes)
 		isAdmitted := volume.leavesHeadroom(operations, pendingBytes)

@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -151,7 +152,7 @@ func (spec *volumeSpec) formatIfEmpty(options *Options) (isFormatted bool, err e
 	if err := volumedir.CheckFileSystemType(spec.Path); err != nil && !options.AllowsAnyFileSystem {
 		return false, err
 	}
-	document := identity{owner: spec.owner, Secret: make([]byte, secretBytes)}
+	document := identity{owner: spec.owner, Secret: make([]byte, logformat.SecretBytes)}
 	document.FormatVersion = cmp.Or(options.FormatVersion, clustermap.NewestFormatVersion)
 	_, _ = rand.Read(document.Secret) // crypto/rand.Read never fails.
 	return true, spec.WriteDocument(volumedir.IdentityFileName, document)
@@ -185,15 +186,15 @@ func CheckIdentities(options Options) error {
 }
 
 // readCodec verifies the volume's identity, and also returns its format version.
-func (spec *volumeSpec) readCodec() (*codec, clustermap.FormatVersion, error) {
+func (spec *volumeSpec) readCodec() (*logformat.Codec, clustermap.FormatVersion, error) {
 	document, _, err := readIdentity(spec.Directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, 0, blobstore.ErrUnformatted
 	case err != nil:
 		return nil, 0, fmt.Errorf("read identity: %w", err)
-	case document.owner != spec.owner || len(document.Secret) != secretBytes:
+	case document.owner != spec.owner || len(document.Secret) != logformat.SecretBytes:
 		return nil, 0, fmt.Errorf("%w: actual=%+v expected=%+v", blobstore.ErrForeign, document.owner, spec.owner)
 	}
-	return &codec{secret: [secretBytes]byte(document.Secret)}, document.FormatVersion, nil
+	return &logformat.Codec{Secret: [logformat.SecretBytes]byte(document.Secret)}, document.FormatVersion, nil
 }

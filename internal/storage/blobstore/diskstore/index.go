@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // maxResidentEntryCount is the size up to which the indexes of one disk class are also kept in memory,
@@ -53,10 +54,10 @@ type index struct {
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint
 	tailBytes                 int64
-	sealedTailEnds            []position        // see listTailEnds
-	contiguousEnds            map[uint32]uint32 // see replayer
-	storedLogEnd              position          // summary.LogEnd in the database
-	checkpointEnd             position          // see getCheckpointEnd
+	sealedTailEnds            []logformat.Position // see listTailEnds
+	contiguousEnds            map[uint32]uint32    // see replayer
+	storedLogEnd              logformat.Position   // summary.LogEnd in the database
+	checkpointEnd             logformat.Position   // see getCheckpointEnd
 
 	// Work for reclamation. It is not persisted: Open derives it again.
 	deadBlobs       []deadRecord
@@ -66,8 +67,8 @@ type index struct {
 
 // summary is the fixed-size part of a checkpoint.
 type summary struct {
-	LogEnd       position // the index reflects exactly the records before this position
-	LastFile     uint32   // highest segment or blob number ever used
+	LogEnd       logformat.Position // the index reflects exactly the records before this position
+	LastFile     uint32             // highest segment or blob number ever used
 	RecordCounts [blobstore.KindCount]int64
 	PayloadBytes [blobstore.KindCount]int64
 	BlobBytes    int64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // minPunchBytes is the size from which a dead record is erased without delay, for the sake of its space.
@@ -31,8 +32,8 @@ func (index *index) queueGarbage(id *videoid.ID, record location, updated locati
 		index.deadBlobs = append(index.deadBlobs, dead)
 	}
 	segment := index.segments[dead.Segment]
-	deadBytes := recordBytes - updated.findLiveBytes(record.position) // A tombstone in place keeps the header.
-	if recordBytes == headerBytes {
+	deadBytes := recordBytes - updated.findLiveBytes(record.Position) // A tombstone in place keeps the header.
+	if recordBytes == logformat.HeaderBytes {
 		segment.ErasedBytes += deadBytes
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // applyOperations publishes fsynced records. The zero position is that of a drop that was not logged.
@@ -12,8 +13,8 @@ func (index *index) applyOperations(operations []*operation) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	for _, op := range operations {
-		if op.at != (position{}) {
-			index.advanceLogEnd(&op.header, op.at)
+		if op.at != (logformat.Position{}) {
+			index.advanceLogEnd(&op.Header, op.at)
 		} else {
 			index.unloggedDropVersion = index.version
 		}
@@ -34,24 +35,24 @@ func (index *index) applyOverwrites(operations []*operation) {
 func (index *index) applyToEntry(op *operation) {
 	index.tailRecordCount++
 	op.previous = *op.entry
-	*op.entry = op.previous.applyRecord(&op.header, op.at)
+	*op.entry = op.previous.applyRecord(&op.Header, op.at)
 	index.replaceEntry(&op.ID, op.previous, *op.entry)
 }
 
-func (index *index) advanceLogEnd(record *header, at position) {
-	end := int64(at.Offset) + record.getRecordBytes()
+func (index *index) advanceLogEnd(record *logformat.Header, at logformat.Position) {
+	end := int64(at.Offset) + record.GetRecordBytes()
 	if previous := index.summary.LogEnd; previous.Segment != at.Segment {
 		index.sealedTailEnds = append(index.sealedTailEnds, previous)
 	}
-	index.summary.LogEnd = position{Segment: at.Segment, Offset: uint32(end)}
-	index.tailBytes += record.getRecordBytes()
-	if record.action == actionLink {
-		index.summary.LastFile = max(index.summary.LastFile, record.argument)
+	index.summary.LogEnd = logformat.Position{Segment: at.Segment, Offset: uint32(end)}
+	index.tailBytes += record.GetRecordBytes()
+	if record.Action == logformat.ActionLink {
+		index.summary.LastFile = max(index.summary.LastFile, record.Argument)
 	}
 	index.updateSegmentLocked(at.Segment, func(segment *segmentState) {
 		segment.SizeBytes = max(segment.SizeBytes, end)
-		if record.action == actionDrop {
-			segment.ErasedBytes += headerBytes
+		if record.Action == logformat.ActionDrop {
+			segment.ErasedBytes += logformat.HeaderBytes
 			index.garbageSegments[at.Segment] = struct{}{}
 		}
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -52,21 +53,21 @@ func (batch *putBatch) planOverwrite(video *videoState, record *blobstore.Record
 		return batch.errs[recordIndex]
 	}
 	replaced := target.getHeader(video.id)
-	queued := batch.queueRecord(video, target.volumeIndex, header{Key: record.Key, action: actionPut, isInPlace: true, length: replaced.getInlineBytes()})
-	queued.at = target.position
+	queued := batch.queueRecord(video, target.volumeIndex, logformat.Header{Key: record.Key, Action: logformat.ActionPut, IsInPlace: true, Length: replaced.GetInlineBytes()})
+	queued.at = target.Position
 	batch.addPlan(queued, recordIndex)
 	return nil
 }
 
 // commitOverwrites commits the tombstones in place among batch, and returns the other operations.
 func (log *segmentLog) commitOverwrites(batch []*operation) (appends []*operation) {
-	isInPlace := func(op *operation) bool { return op.isInPlace }
+	isInPlace := func(op *operation) bool { return op.IsInPlace }
 	if !slices.ContainsFunc(batch, isInPlace) {
 		return batch
 	}
 	bySegment := map[uint32][]*operation{}
 	for _, op := range batch {
-		if op.isInPlace {
+		if op.IsInPlace {
 			bySegment[op.at.Segment] = append(bySegment[op.at.Segment], op)
 		}
 	}
@@ -89,7 +90,7 @@ func (log *segmentLog) overwriteDurably(number uint32, operations []*operation) 
 	}
 	tombstones := make([]scannedRecord, len(operations))
 	for index, op := range operations {
-		tombstones[index] = scannedRecord{op.header, op.at}
+		tombstones[index] = scannedRecord{op.Header, op.at}
 	}
 	err := volume.runInterruptibly(func() error { return volume.overwriteHeaders(number, tombstones) })
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blobstore.ErrCorrupt) { // It is not wrapped, because the tombstones are not corrupt.
@@ -114,20 +115,20 @@ func (volume *volume) overwriteHeaders(number uint32, tombstones []scannedRecord
 	reader := volume.wrapFile(file, volumedir.FileName{Number: number})
 	for index := range tombstones {
 		tombstone := &tombstones[index]
-		replaced, err := volume.codec.readHeader(reader, tombstone.at)
+		replaced, err := volume.codec.ReadHeader(reader, tombstone.at)
 		if err != nil {
 			return err
 		}
-		if replaced.ID != tombstone.ID || replaced.getRecordBytes() != tombstone.getRecordBytes() {
+		if replaced.ID != tombstone.ID || replaced.GetRecordBytes() != tombstone.GetRecordBytes() {
 			return fmt.Errorf("header differs from the index: offset=%d: %w", tombstone.at.Offset, blobstore.ErrCorrupt)
 		}
-		tombstone.isBatchStart = replaced.isBatchStart
+		tombstone.IsBatchStart = replaced.IsBatchStart
 	}
 	if err := volume.markSegment(number); err != nil {
 		return err
 	}
 	for _, tombstone := range tombstones {
-		if _, err := file.WriteAt(volume.codec.appendHeader(nil, &tombstone.header, tombstone.at), int64(tombstone.at.Offset)); err != nil {
+		if _, err := file.WriteAt(volume.codec.AppendHeader(nil, &tombstone.Header, tombstone.at), int64(tombstone.at.Offset)); err != nil {
 			return err
 		}
 	}
@@ -135,13 +136,13 @@ func (volume *volume) overwriteHeaders(number uint32, tombstones []scannedRecord
 }
 
 // recoverTombstoneInPlace applies a tombstone of a marked segment, if the index still has the record that it overwrote.
-func (replayer *replayer) recoverTombstoneInPlace(record *header, at position) error {
+func (replayer *replayer) recoverTombstoneInPlace(record *logformat.Header, at logformat.Position) error {
 	volume := replayer.volume
 	entry, err := volume.index.appendEntry(nil, &record.ID)
 	if err != nil || entry.hasKind(blobstore.KindTombstone) || entry.findLiveBytes(at) == 0 {
 		return err
 	}
-	volume.index.applyOverwrites([]*operation{{header: *record, entry: &entry, at: at}})
+	volume.index.applyOverwrites([]*operation{{Header: *record, entry: &entry, at: at}})
 	replayer.inPlaceCount++
 	volume.recordReplayedTombstone(record)
 	replayer.suspectIDs = append(replayer.suspectIDs, record.ID)

@@ -1,11 +1,9 @@
 package diskstore
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
-	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -57,13 +55,6 @@ func (volume *volume) closeFile(file io.Closer) {
 		volume.waitForAbandonedCalls()
 		volumedir.CloseQuietly(file)
 	}()
-}
-
-// releaseUnlessAbandoned releases the buffer of a file operation that returned err.
-func releaseUnlessAbandoned(used *buffer.Buffer, err error) {
-	if !errors.Is(err, blobstore.ErrUnavailable) {
-		used.Release()
-	}
 }
 
 // runInterruptibly is callInterruptibly without a result.

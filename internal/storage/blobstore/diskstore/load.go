@@ -32,7 +32,7 @@ func (store *DiskStore) LoadRanges(ranges []blobstore.Range) {
 			length, err := blobstore.ResolveRange(int64(record.payloadBytes), request.Offset, request.Length)
 			if err == nil && length > 0 && record.blob == 0 && volume.diskQueue.HasSeekLatency() {
 				_, payload := volume.locatePayload(&request.ID, record)
-				rangesByVolume[volume] = append(rangesByVolume[volume], segmentRange{record.Segment, payload.getReadAheadRange(request.Offset, length)})
+				rangesByVolume[volume] = append(rangesByVolume[volume], segmentRange{record.Segment, getReadAheadRange(payload, request.Offset, length)})
 			}
 			return nil
 		}

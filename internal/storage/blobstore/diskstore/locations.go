@@ -8,11 +8,12 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // location describes one live record.
 type location struct {
-	position
+	logformat.Position
 	payloadBytes uint32
 	profile      uint32
 	blob         uint32 // number of the blob file that holds the payload; 0 if it follows the header
@@ -25,23 +26,23 @@ func (location location) getKey(id videoid.ID) blobstore.Key {
 }
 
 // getHeader returns the header that stores this record.
-func (location location) getHeader(id videoid.ID) header {
+func (location location) getHeader(id videoid.ID) logformat.Header {
 	if location.blob != 0 {
-		return header{Key: location.getKey(id), action: actionLink, argument: location.blob, length: location.payloadBytes}
+		return logformat.Header{Key: location.getKey(id), Action: logformat.ActionLink, Argument: location.blob, Length: location.payloadBytes}
 	}
-	return header{Key: location.getKey(id), action: actionPut, argument: location.profile, length: location.payloadBytes}
+	return logformat.Header{Key: location.getKey(id), Action: logformat.ActionPut, Argument: location.profile, Length: location.payloadBytes}
 }
 
 // getSegmentBytes returns the space that the record takes in its segment.
 func (location location) getSegmentBytes() int64 {
-	return headerBytes + getStoredBytes(int64(location.payloadBytes)) - location.getBlobBytes()
+	return logformat.HeaderBytes + logformat.GetStoredBytes(int64(location.payloadBytes)) - location.getBlobBytes()
 }
 
 func (location location) getBlobBytes() int64 {
 	if location.blob == 0 {
 		return 0
 	}
-	return getStoredBytes(int64(location.payloadBytes))
+	return logformat.GetStoredBytes(int64(location.payloadBytes))
 }
 
 // locations is the index entry of one video on one volume. A published slice is never modified.
@@ -57,9 +58,9 @@ func (entry locations) findRecord(kind blobstore.Kind, fragment uint8) (location
 }
 
 // findLiveBytes returns the space that the record at a position takes in its segment, or 0 if entry has none there.
-func (entry locations) findLiveBytes(at position) int64 {
+func (entry locations) findLiveBytes(at logformat.Position) int64 {
 	for _, candidate := range entry {
-		if candidate.position == at {
+		if candidate.Position == at {
 			return candidate.getSegmentBytes()
 		}
 	}
@@ -71,25 +72,25 @@ func (entry locations) hasKind(kind blobstore.Kind) bool {
 }
 
 // applyRecord returns the entry after a log record. Commit and replay share it, so they cannot disagree.
-func (entry locations) applyRecord(record *header, at position) locations {
-	added := location{position: at, kind: record.Kind, fragment: record.Fragment, payloadBytes: record.length}
+func (entry locations) applyRecord(record *logformat.Header, at logformat.Position) locations {
+	added := location{Position: at, kind: record.Kind, fragment: record.Fragment, payloadBytes: record.Length}
 	switch {
-	case record.action == actionDrop && record.Kind == blobstore.KindTombstone && entry.findLiveBytes(record.getDropTarget()) > 0:
+	case record.Action == logformat.ActionDrop && record.Kind == blobstore.KindTombstone && entry.findLiveBytes(record.GetDropTarget()) > 0:
 		return nil // In a replay, entry may still have the records that a tombstone in place has superseded.
-	case record.action == actionDrop:
+	case record.Action == logformat.ActionDrop:
 		// A drop removes the key's record at its target position or at any earlier one. Replay skips a target whose
 		// bytes were reclaimed, and the older record that the target had replaced would otherwise stay in entry.
 		return slices.DeleteFunc(slices.Clone(entry), func(old location) bool {
-			return old.kind == record.Kind && old.fragment == record.Fragment && !record.getDropTarget().isBefore(old.position)
+			return old.kind == record.Kind && old.fragment == record.Fragment && !record.GetDropTarget().IsBefore(old.Position)
 		})
-	case record.action == actionVoid, record.Kind != blobstore.KindTombstone && entry.hasKind(blobstore.KindTombstone):
+	case record.Action == logformat.ActionVoid, record.Kind != blobstore.KindTombstone && entry.hasKind(blobstore.KindTombstone):
 		return entry
-	case record.isInPlace:
+	case record.IsInPlace:
 		added.payloadBytes = 0
-	case record.action == actionLink:
-		added.blob = record.argument
+	case record.Action == logformat.ActionLink:
+		added.blob = record.Argument
 	default:
-		added.profile = record.argument
+		added.profile = record.Argument
 	}
 	updated := make(locations, 0, len(entry)+1)
 	for _, old := range entry {

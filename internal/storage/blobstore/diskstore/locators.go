@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // An index keeps a locatorTable per group. It has the prefix of every record, from which inventories are compared. For an
@@ -33,7 +34,7 @@ func (kinds kindSet) has(kind blobstore.Kind) bool { return kinds&(1<<kind) != 0
 // tag. The checksums of a payload cover the key and the profile, so a read through a false match fails.
 type locator struct {
 	tag uint32
-	position
+	logformat.Position
 	payloadBytes uint32
 }
 
@@ -123,7 +124,7 @@ func (table *locatorTable) setRecord(id *videoid.ID, record location, isMember b
 }
 
 func newLocator(id *videoid.ID, record location) locator {
-	return locator{getLocatorTag(id) | uint32(record.kind), record.position, record.payloadBytes}
+	return locator{getLocatorTag(id) | uint32(record.kind), record.Position, record.payloadBytes}
 }
 
 // findKinds returns every kind of record that the video has, and rarely one more that has a locator.
@@ -189,7 +190,7 @@ func (index *index) findLocatorLocked(key *blobstore.Key, profile uint32) (recor
 		return location{}, false
 	}
 	found := bucket.locators[locatorIndex]
-	return location{position: found.position, payloadBytes: found.payloadBytes, profile: profile, kind: key.Kind, fragment: key.Fragment}, true
+	return location{Position: found.Position, payloadBytes: found.payloadBytes, profile: profile, kind: key.Kind, fragment: key.Fragment}, true
 }
 
 // listGroupsWithoutLocators returns the groups for which loadLocators is due.

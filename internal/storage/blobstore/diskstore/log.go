@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -22,8 +23,8 @@ const maxWriteBytes = 1 << 20
 
 // operation is one record on its way into the log. Its submitter holds the video's lock.
 type operation struct {
-	header
-	payload payloadParts
+	logformat.Header
+	payload logformat.PayloadParts
 	entry   *locations // the video's entry on the volume; the commit updates it
 	// isRelocation marks a move whose source is freed at once, so it may take the last free space.
 	isRelocation bool
@@ -31,7 +32,7 @@ type operation struct {
 	isForced bool
 
 	// Results.
-	at       position // set by the submitter for a tombstone in place
+	at       logformat.Position // set by the submitter for a tombstone in place
 	previous locations
 	err      error
 }
@@ -57,7 +58,7 @@ type segmentLog struct {
 	// Owned by the leader. A segment is never reopened for appending, so a torn tail stays a tail.
 	file vfs.File
 	path string
-	end  position
+	end  logformat.Position
 }
 
 // commitOperations returns once every operation is fsynced and indexed, or has its err set.
@@ -170,8 +171,8 @@ func (log *segmentLog) appendDurably(batch []*operation) (committedCount int, er
 	end := int64(log.end.Offset)
 	for ; committedCount < len(batch) && end < log.volume.space.getSegmentBytes(); committedCount++ {
 		op := batch[committedCount]
-		op.at, op.isBatchStart = position{Segment: log.end.Segment, Offset: uint32(end)}, committedCount == 0
-		end += op.getRecordBytes()
+		op.at, op.IsBatchStart = logformat.Position{Segment: log.end.Segment, Offset: uint32(end)}, committedCount == 0
+		end += op.GetRecordBytes()
 	}
 	switch err := log.writeRecords(batch[:committedCount], end-int64(log.end.Offset)); {
 	case errors.Is(err, volumedir.ErrFileDamaged):
@@ -196,7 +197,7 @@ func (log *segmentLog) prepareSegment() error {
 	if err != nil {
 		return err
 	}
-	log.file, log.path, log.end = volume.wrapFile(file, name), volume.GetPath(name.String()), position{Segment: name.Number}
+	log.file, log.path, log.end = volume.wrapFile(file, name), volume.GetPath(name.String()), logformat.Position{Segment: name.Number}
 	return nil
 }
 
@@ -219,9 +220,9 @@ func (log *segmentLog) writeRecords(operations []*operation, totalBytes int64) e
 	owner := volume.buffers.Get(int(min(totalBytes, maxWriteBytes)))
 	encoded, fileOffset := owner.Bytes()[:0], int64(log.end.Offset)
 	for _, op := range operations {
-		payloadBytes, seed := int(op.getInlineBytes()), volume.codec.computeInlineSeed(op.at, &op.Key, op.argument)
-		for start := 0; start == 0 || start < payloadBytes; start += blockBytes {
-			if len(encoded)+headerBytes+storedBlockBytes > maxWriteBytes {
+		payloadBytes, seed := int(op.GetInlineBytes()), volume.codec.ComputeInlineSeed(op.at, &op.Key, op.Argument)
+		for start := 0; start == 0 || start < payloadBytes; start += logformat.BlockBytes {
+			if len(encoded)+logformat.HeaderBytes+logformat.StoredBlockBytes > maxWriteBytes {
 				if err := volume.writeInterruptibly(file, encoded, fileOffset); err != nil {
 					return err
 				}
@@ -231,14 +232,14 @@ func (log *segmentLog) writeRecords(operations []*operation, totalBytes int64) e
 				}
 			}
 			if start == 0 {
-				encoded = volume.codec.appendHeader(encoded, &op.header, op.at)
+				encoded = volume.codec.AppendHeader(encoded, &op.Header, op.at)
 			}
-			encoded = op.payload.appendBlocks(encoded, seed, start, min(start+blockBytes, payloadBytes))
+			encoded = op.payload.AppendBlocks(encoded, seed, start, min(start+logformat.BlockBytes, payloadBytes))
 		}
 	}
 	last, lastOffset := encoded, fileOffset
 	err := volume.runInterruptibly(func() error { return volume.writeAndSync(file, path, last, lastOffset) })
-	releaseUnlessAbandoned(owner, err)
+	logformat.ReleaseUnlessAbandoned(owner, err)
 	return err
 }
 

@@ -3,6 +3,7 @@ package diskstore
 import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -10,9 +11,9 @@ import (
 // in a checkpoint, or in the log after the link record, or the identity file has an erasure mark. Any other missing blob is lost.
 
 // trackBlob records whether the last record that affects the replica of a video is a link to a missing blob.
-func (replayer *replayer) trackBlob(record *header) {
-	if record.action != actionVoid && (record.Kind == blobstore.KindReplica || record.Kind == blobstore.KindTombstone) && replayer.isBlobMissing != nil {
-		replayer.isBlobMissing[record.ID] = record.action == actionLink && !replayer.blobs[record.argument]
+func (replayer *replayer) trackBlob(record *logformat.Header) {
+	if record.Action != logformat.ActionVoid && (record.Kind == blobstore.KindReplica || record.Kind == blobstore.KindTombstone) && replayer.isBlobMissing != nil {
+		replayer.isBlobMissing[record.ID] = record.Action == logformat.ActionLink && !replayer.blobs[record.Argument]
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // mutation holds the locks of some videos, knows their entries on every volume, and commits records
@@ -124,13 +125,13 @@ func (video *videoState) findKind(kind blobstore.Kind) int {
 	return slices.IndexFunc(video.entries, func(entry locations) bool { return entry.hasKind(kind) })
 }
 
-func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record header) *queuedRecord {
+func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record logformat.Header) *queuedRecord {
 	if len(mutation.unusedRecords) == 0 {
 		mutation.unusedRecords = make([]queuedRecord, max(1, len(mutation.videos)))
 	}
 	queued := &mutation.unusedRecords[0]
 	mutation.unusedRecords = mutation.unusedRecords[1:]
-	*queued = queuedRecord{operation{header: record, entry: &video.entries[volumeIndex], isRelocation: mutation.isRelocation}, video, volumeIndex}
+	*queued = queuedRecord{operation{Header: record, entry: &video.entries[volumeIndex], isRelocation: mutation.isRelocation}, video, volumeIndex}
 	if mutation.queues[volumeIndex] == nil {
 		mutation.queues[volumeIndex] = make([]*queuedRecord, 0, len(mutation.videos))
 	}
@@ -139,7 +140,7 @@ func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record
 }
 
 func (mutation *mutation) queueDrop(video *videoState, volumeIndex int, record location) {
-	mutation.queueRecord(video, volumeIndex, newDropHeader(record.getKey(video.id), record.position))
+	mutation.queueRecord(video, volumeIndex, logformat.NewDropHeader(record.getKey(video.id), record.Position))
 }
 
 // commitQueues commits the queued records, on all volumes at once, and returns them with the first error.
@@ -188,7 +189,7 @@ func (mutation *mutation) commitForcedDrops() (isDurable bool) {
 	records, err := mutation.commitQueues()
 	for _, record := range records {
 		if volume := mutation.volumes[record.volumeIndex]; record.err != nil && volume.isHealthy() {
-			record.at = position{}
+			record.at = logformat.Position{}
 			volume.index.applyOperations([]*operation{&record.operation})
 			volume.scheduleMaintenance()
 		}
@@ -198,8 +199,8 @@ func (mutation *mutation) commitForcedDrops() (isDurable bool) {
 
 // canSupersedeRemotely reports whether a record can supersede records that are on another volume.
 // Fragments and commit markers cannot: they are written to the volume that already has their kind.
-func canSupersedeRemotely(record *header) bool {
-	return record.action != actionDrop && (record.Kind == blobstore.KindReplica || record.Kind == blobstore.KindTombstone)
+func canSupersedeRemotely(record *logformat.Header) bool {
+	return record.Action != logformat.ActionDrop && (record.Kind == blobstore.KindReplica || record.Kind == blobstore.KindTombstone)
 }
 
 func (record *queuedRecord) hasRemoteEffect() bool {
@@ -241,7 +242,7 @@ func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
 		}
 		for _, old := range entry {
 			// The compaction of a drop voids the header of its target.
-			isOverwritten := volumeIndex == record.volumeIndex && old.position == record.at
+			isOverwritten := volumeIndex == record.volumeIndex && old.Position == record.at
 			if record.Kind == blobstore.KindTombstone && !isOverwritten || (old.kind == record.Kind && old.fragment == record.Fragment) {
 				mutation.queueDrop(record.video, volumeIndex, old)
 			}
@@ -259,7 +260,7 @@ func (mutation *mutation) queueCopy(video *videoState, sourceVolumeIndex, target
 		mutation.copyBuffers = append(mutation.copyBuffers, owner)
 	}
 	if err == nil {
-		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id)).payload.head = payload
+		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id)).payload.Head = payload
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -11,7 +12,7 @@ import (
 // every error and every corrupt record to the blocking methods.
 
 const (
-	maxSmallBlockCount = videoid.SmallBytes / blockBytes
+	maxSmallBlockCount = videoid.SmallBytes / logformat.BlockBytes
 	// maxRawReadBytes keeps a Go processor for about 0.1 ms.
 	maxRawReadBytes = 512 << 10
 )
@@ -59,18 +60,18 @@ func (volume *volume) tryReadPayload(key *blobstore.Key, record location, destin
 	}
 	name, payload := volume.locatePayload(&key.ID, record)
 	// The kernel separates the blocks from their checksums.
-	var checksums [maxSmallBlockCount][checksumBytes]byte
+	var checksums [maxSmallBlockCount][logformat.ChecksumBytes]byte
 	var parts [diskmonitor.MaxPartCount][]byte
-	blockCount := (len(destination) + blockBytes - 1) / blockBytes
+	blockCount := (len(destination) + logformat.BlockBytes - 1) / logformat.BlockBytes
 	for index := range blockCount {
 		parts[2*index] = getBlock(destination, index)
 		parts[2*index+1] = checksums[index][:]
 	}
-	if !volume.files.tryReadParts(name, parts[:2*blockCount], payload.fileOffset) {
+	if !volume.files.tryReadParts(name, parts[:2*blockCount], payload.FileOffset) {
 		return false
 	}
 	for index := range blockCount {
-		if payload.checkBlock(uint32(index), getBlock(destination, index), checksums[index][:]) != nil {
+		if payload.CheckBlock(uint32(index), getBlock(destination, index), checksums[index][:]) != nil {
 			return false
 		}
 	}
@@ -78,7 +79,7 @@ func (volume *volume) tryReadPayload(key *blobstore.Key, record location, destin
 }
 
 func getBlock(payload []byte, index int) []byte {
-	return payload[index*blockBytes : min((index+1)*blockBytes, len(payload))]
+	return payload[index*logformat.BlockBytes : min((index+1)*logformat.BlockBytes, len(payload))]
 }
 
 // tryFindRecord returns the probable location of key, which a checksum must confirm.

@@ -198,7 +198,7 @@ func (store *DiskStore) moveFragments(volume *volume, fragments []storedFragment
 		mutation.commitAndSupersede()
 		for _, copied := range copies {
 			if err = cmp.Or(err, copied.err); copied.err == nil {
-				store.metrics.orderedBytes.Add(float64(copied.getRecordBytes()))
+				store.metrics.orderedBytes.Add(float64(copied.GetRecordBytes()))
 			}
 		}
 		return err

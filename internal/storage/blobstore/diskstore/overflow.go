@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 var errReplicaChanged = errors.New("the replica was dropped or replaced during its move")
@@ -53,7 +54,7 @@ func (store *DiskStore) moveReplica(id videoid.ID, source, target *volume) (move
 	record, isFound := entry.findRecord(blobstore.KindReplica, 0)
 	payloadBytes := int64(record.payloadBytes)
 	freeBytes := store.volumes.Load().measureFreeSpace(target).replicaBytes - target.space.pendingBytes.Load()
-	if err != nil || !isFound || record.profile != 0 || getStoredBytes(payloadBytes) > freeBytes { // A link record has no profile.
+	if err != nil || !isFound || record.profile != 0 || logformat.GetStoredBytes(payloadBytes) > freeBytes { // A link record has no profile.
 		return 0, err
 	}
 	blob, err := store.createBlobOn(target)
@@ -61,8 +62,8 @@ func (store *DiskStore) moveReplica(id videoid.ID, source, target *volume) (move
 		return 0, err
 	}
 	defer func() { blob.close(err != nil) }()
-	for offset := int64(0); offset < payloadBytes; offset += transferBytes {
-		data, owner, err := source.readInterruptibly(id, record, offset, min(transferBytes, payloadBytes-offset))
+	for offset := int64(0); offset < payloadBytes; offset += logformat.TransferBytes {
+		data, owner, err := source.readInterruptibly(id, record, offset, min(logformat.TransferBytes, payloadBytes-offset))
 		if err == nil {
 			err = blob.writeBlocks(data, offset)
 			owner.Release()

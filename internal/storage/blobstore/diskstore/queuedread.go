@@ -9,6 +9,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 var errQueueFull = fmt.Errorf("maxWaitingCount=%d reads wait for the disk: %w", diskqueue.MaxWaitingCount, blobstore.ErrStalled)
@@ -81,7 +82,7 @@ func (volume *volume) getMaxReadBytes() int64 {
 	if volume.diskQueue.HasSeekLatency() {
 		return 4 << 20
 	}
-	return transferBytes
+	return logformat.TransferBytes
 }
 
 // GetDiskBacklog implements blobstore.Store.

@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // getCommitClass returns ClassBackground if operations are only those of demotion, repair and compaction.
 func getCommitClass(operations []*operation) diskqueue.Class {
 	isUrgent := func(op *operation) bool {
-		return op.action != actionPut || op.Kind != blobstore.KindFragment && op.Kind != blobstore.KindCommitMarker
+		return op.Action != logformat.ActionPut || op.Kind != blobstore.KindFragment && op.Kind != blobstore.KindCommitMarker
 	}
 	if slices.ContainsFunc(operations, isUrgent) {
 		return diskqueue.ClassView
@@ -42,7 +43,7 @@ func (log *segmentLog) getCommitDelay() time.Duration {
 	}
 	var queuedBytes int64
 	for _, op := range log.queue {
-		queuedBytes += op.getRecordBytes()
+		queuedBytes += op.GetRecordBytes()
 	}
 	if queuedBytes >= maxDeferredBytes {
 		return 0

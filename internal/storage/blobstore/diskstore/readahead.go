@@ -1,22 +1,26 @@
 package diskstore
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
+)
 
 const (
 	// readAheadBlockCount is the size of the aligned windows in which a fragment is read from its disk. One window holds
 	// a fragment of a 60 MB video at width 9, and occupies a hard disk for under 30 ms.
 	readAheadBlockCount = 1000
-	readAheadBytes      = readAheadBlockCount * blockBytes
+	readAheadBytes      = readAheadBlockCount * logformat.BlockBytes
 	// adviceStepBytes is the default of read_ahead_kb. Linux shortens each FADV_WILLNEED to the larger of that
 	// and max_sectors_kb.
 	adviceStepBytes = 128 << 10
 )
 
 // getReadAheadRange returns the file range of the windows that a non-empty range of the payload touches.
-func (extent extent) getReadAheadRange(offset, length int64) byteRange {
-	start := getStoredBytes(offset / readAheadBytes * readAheadBytes)
-	end := getStoredBytes(min((offset+length+readAheadBytes-1)/readAheadBytes*readAheadBytes, extent.payloadBytes))
-	return byteRange{extent.fileOffset + start, extent.fileOffset + end}
+func getReadAheadRange(extent logformat.Extent, offset, length int64) byteRange {
+	start := logformat.GetStoredBytes(offset / readAheadBytes * readAheadBytes)
+	end := logformat.GetStoredBytes(min((offset+length+readAheadBytes-1)/readAheadBytes*readAheadBytes, extent.PayloadBytes))
+	return byteRange{extent.FileOffset + start, extent.FileOffset + end}
 }
 
 // startReadAhead starts to load window into the page cache, where the later ranges of the same view find it. Each call

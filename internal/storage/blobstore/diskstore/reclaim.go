@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -128,7 +129,7 @@ func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 			return err
 		}
 	}
-	compaction := segmentCompaction{store: store, volume: volume, number: number, dropTargets: map[uint32][]position{}}
+	compaction := segmentCompaction{store: store, volume: volume, number: number, dropTargets: map[uint32][]logformat.Position{}}
 	if err := volume.withReopenedFile(volumedir.FileName{Number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, volumedir.ErrFileDamaged) {
 		return err
 	}
@@ -156,9 +157,9 @@ func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 }
 
 // voidRecords overwrites the headers of dropped records, so that a rebuild does not need their drops.
-func (volume *volume) voidRecords(file vfs.File, positions []position) error {
+func (volume *volume) voidRecords(file vfs.File, positions []logformat.Position) error {
 	for _, at := range positions {
-		record, err := volume.codec.readHeader(file, at)
+		record, err := volume.codec.ReadHeader(file, at)
 		if errors.Is(err, badsector.ErrBadSector) { // The header may become readable again, so it must go with its segment.
 			volume.markSegmentDamaged(at.Segment)
 		}
@@ -167,9 +168,9 @@ func (volume *volume) voidRecords(file vfs.File, positions []position) error {
 		} else if err != nil {
 			return err
 		}
-		record.length = record.getInlineBytes()
-		record.action, record.isInPlace = actionVoid, false
-		if _, err := file.WriteAt(volume.codec.appendHeader(nil, &record, at), int64(at.Offset)); err != nil {
+		record.Length = record.GetInlineBytes()
+		record.Action, record.IsInPlace = logformat.ActionVoid, false
+		if _, err := file.WriteAt(volume.codec.AppendHeader(nil, &record, at), int64(at.Offset)); err != nil {
 			return err
 		}
 	}
@@ -185,7 +186,7 @@ type segmentCompaction struct {
 
 	stepIDs     []videoid.ID
 	stepBytes   int64
-	dropTargets map[uint32][]position // per older segment: the records that this segment drops
+	dropTargets map[uint32][]logformat.Position // per older segment: the records that this segment drops
 }
 
 func (compaction *segmentCompaction) hasLiveRecords() bool {
@@ -194,20 +195,20 @@ func (compaction *segmentCompaction) hasLiveRecords() bool {
 }
 
 func (compaction *segmentCompaction) moveScannedRecords(file *sharedFile) error {
-	err := newScanner(compaction.volume.codec, file, position{Segment: compaction.number}).scanRecords(func(record *header, at position) error {
+	err := logformat.NewScanner(compaction.volume.codec, file, logformat.Position{Segment: compaction.number}).ScanRecords(func(record *logformat.Header, at logformat.Position) error {
 		compaction.volume.pauseReclamation()
-		if target := record.getDropTarget(); record.action == actionDrop && target.Segment != compaction.number {
+		if target := record.GetDropTarget(); record.Action == logformat.ActionDrop && target.Segment != compaction.number {
 			compaction.dropTargets[target.Segment] = append(compaction.dropTargets[target.Segment], target)
 		}
-		if record.action == actionDrop || record.action == actionVoid || !compaction.hasLiveRecords() {
+		if record.Action == logformat.ActionDrop || record.Action == logformat.ActionVoid || !compaction.hasLiveRecords() {
 			return nil
 		}
-		if record.Kind == blobstore.KindFragment && record.getRecordBytes() >= minPunchBytes { // A dead source must not take its copy out of its run.
+		if record.Kind == blobstore.KindFragment && record.GetRecordBytes() >= minPunchBytes { // A dead source must not take its copy out of its run.
 			if entry, err := compaction.volume.index.appendEntry(nil, &record.ID); err != nil || entry.findLiveBytes(at) == 0 {
 				return err
 			}
 		}
-		return compaction.addToStep(record.ID, record.getRecordBytes())
+		return compaction.addToStep(record.ID, record.GetRecordBytes())
 	})
 	if err != nil {
 		return err
@@ -271,10 +272,10 @@ func (compaction *segmentCompaction) moveStep() error {
 		for _, record := range records {
 			switch {
 			case record.err != nil:
-			case record.action == actionDrop:
+			case record.Action == logformat.ActionDrop:
 				lostKeys = append(lostKeys, record.Key)
 			default:
-				compaction.store.metrics.compactedBytes.Add(float64(record.getRecordBytes()))
+				compaction.store.metrics.compactedBytes.Add(float64(record.GetRecordBytes()))
 			}
 		}
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -24,7 +25,7 @@ type recovery struct {
 	replayedCount int
 	// indexErr is the reason for which the index was discarded and rebuilt, if it was.
 	indexErr error
-	// hasLostRecords reports acknowledged records of unknown keys, possibly tombstones, that are gone.
+	// HasLostRecords reports acknowledged records of unknown keys, possibly tombstones, that are gone.
 	hasLostRecords bool
 	// missingSegmentCount is the number of absent segments that the replay needed.
 	missingSegmentCount int
@@ -160,7 +161,7 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 		return result, err
 	}
 	replay := volume.newReplayer(latest, blobs)
-	if !isRebuild && latest.RebuildEnd == (position{}) {
+	if !isRebuild && latest.RebuildEnd == (logformat.Position{}) {
 		replay.isBlobMissing = map[videoid.ID]bool{}
 	}
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
@@ -224,7 +225,7 @@ type replayer struct {
 	recovery
 	volume *volume
 	blobs  map[uint32]bool
-	start  position
+	start  logformat.Position
 	state  *stateDocument // empty if the volume has none
 	latest checkpointDocument
 	// contiguousEnds has, per replayed segment, the offset of the first byte after latest.LogEnd that no valid header covers.
@@ -238,8 +239,8 @@ type replayer struct {
 }
 
 type scannedRecord struct {
-	header
-	at position
+	logformat.Header
+	at logformat.Position
 }
 
 // newReplayer also gives the index what the documents of the volume say about its log.
@@ -255,13 +256,13 @@ func (volume *volume) newReplayer(latest checkpointDocument, blobs map[uint32]bo
 func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) error {
 	start := replayer.volume.index.summary.LogEnd
 	for _, number := range segments {
-		from := position{Segment: number}
+		from := logformat.Position{Segment: number}
 		if number < start.Segment {
 			continue
 		} else if number == start.Segment {
 			from = start
 		}
-		if isTail := start != (position{}) || !isRebuild && number == segments[len(segments)-1]; isTail {
+		if isTail := start != (logformat.Position{}) || !isRebuild && number == segments[len(segments)-1]; isTail {
 			replayer.volume.badSectors.AddTail(replayer.volume.GetPath(volumedir.FileName{Number: number}.String()), int64(from.Offset))
 		}
 		if err := replayer.replaySegment(from); err != nil {
@@ -271,7 +272,7 @@ func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) erro
 	return replayer.applyPendingRecords()
 }
 
-func (replayer *replayer) replaySegment(from position) error {
+func (replayer *replayer) replaySegment(from logformat.Position) error {
 	volume := replayer.volume
 	file, err := volume.files.openFile(volumedir.FileName{Number: from.Segment})
 	if err != nil {
@@ -297,9 +298,9 @@ func (replayer *replayer) replaySegment(from position) error {
 	if err := volume.SyncAndEvictFile(volumedir.FileName{Number: from.Segment}.String()); err != nil {
 		return err
 	}
-	records := newScanner(volume.codec, file, from)
-	err = records.scanRecords(func(record *header, at position) error {
-		if end := int64(at.Offset) + record.getRecordBytes(); at.Offset == replayer.contiguousEnds[at.Segment] && end <= info.Size() {
+	records := logformat.NewScanner(volume.codec, file, from)
+	err = records.ScanRecords(func(record *logformat.Header, at logformat.Position) error {
+		if end := int64(at.Offset) + record.GetRecordBytes(); at.Offset == replayer.contiguousEnds[at.Segment] && end <= info.Size() {
 			replayer.contiguousEnds[at.Segment] = uint32(end)
 		}
 		return replayer.replayRecord(records, record, at)
@@ -308,7 +309,7 @@ func (replayer *replayer) replaySegment(from position) error {
 	return err
 }
 
-func (replayer *replayer) replayRecord(records *scanner, record *header, at position) error {
+func (replayer *replayer) replayRecord(records *logformat.Scanner, record *logformat.Header, at logformat.Position) error {
 	volume := replayer.volume
 	if volume.isStoreClosed.Load() {
 		return errClosed
@@ -356,10 +357,10 @@ func (replayer *replayer) applyPendingRecords() error {
 		} else if !isIntact {
 			continue
 		}
-		volume.index.applyOperations([]*operation{{header: record.header, entry: &entry, at: record.at}})
+		volume.index.applyOperations([]*operation{{Header: record.Header, entry: &entry, at: record.at}})
 		replayer.replayedCount++
-		volume.recordReplayedTombstone(&record.header)
-		if canSupersedeRemotely(&record.header) {
+		volume.recordReplayedTombstone(&record.Header)
+		if canSupersedeRemotely(&record.Header) {
 			replayer.suspectIDs = append(replayer.suspectIDs, record.ID)
 		}
 	}
@@ -367,7 +368,7 @@ func (replayer *replayer) applyPendingRecords() error {
 }
 
 // writeIntermediateCheckpoint bounds the memory of a rebuild that has reached scannedEnd, and lets a restart resume it.
-func (replayer *replayer) writeIntermediateCheckpoint(records *scanner, scannedEnd position) error {
+func (replayer *replayer) writeIntermediateCheckpoint(records *logformat.Scanner, scannedEnd logformat.Position) error {
 	volume := replayer.volume
 	// Later replays start after the checkpoint and cannot find suspectIDs again, so reconciliation must scan every video.
 	replayer.suspectIDs = nil
@@ -389,18 +390,18 @@ func (replayer *replayer) writeIntermediateCheckpoint(records *scanner, scannedE
 }
 
 // isRecordIntact reports false for a torn, corrupt or reclaimed record, which must not replace an older one.
-func (replayer *replayer) isRecordIntact(records *scanner, record *header, at position) (bool, error) {
+func (replayer *replayer) isRecordIntact(records *logformat.Scanner, record *logformat.Header, at logformat.Position) (bool, error) {
 	volume := replayer.volume
-	switch record.action {
-	case actionPut:
+	switch record.Action {
+	case logformat.ActionPut:
 		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
-		return classifyVerification(payload.verifyBlocks(records, volume.buffers, volume.getMaxReadBytes()))
-	case actionLink:
+		return classifyVerification(payload.VerifyBlocks(records, volume.buffers, volume.getMaxReadBytes()))
+	case logformat.ActionLink:
 		// The number must not be used again while this record exists, even though its blob is gone.
-		volume.index.summary.LastFile = max(volume.index.summary.LastFile, record.argument)
-		return replayer.blobs[record.argument], nil
+		volume.index.summary.LastFile = max(volume.index.summary.LastFile, record.Argument)
+		return replayer.blobs[record.Argument], nil
 	default:
-		return record.action == actionDrop, nil
+		return record.Action == logformat.ActionDrop, nil
 	}
 }
 
@@ -409,12 +410,12 @@ func (replayer *replayer) isRecordIntact(records *scanner, record *header, at po
 func (replayer *replayer) isBlobIntact(record *scannedRecord, entry locations) (bool, error) {
 	volume := replayer.volume
 	older, hasOlder := entry.findRecord(blobstore.KindReplica, 0)
-	if needsVerification := volume.isCopy || hasOlder && older.blob != record.argument; record.action != actionLink || !needsVerification {
+	if needsVerification := volume.isCopy || hasOlder && older.blob != record.Argument; record.Action != logformat.ActionLink || !needsVerification {
 		return true, nil
 	}
-	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(&record.header, record.at)[0])
+	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(&record.Header, record.at)[0])
 	return classifyVerification(volume.withReopenedFile(name, func(file *sharedFile) error {
-		return payload.verifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
+		return payload.VerifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
 	}))
 }
 

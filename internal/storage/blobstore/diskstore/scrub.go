@@ -7,6 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -78,18 +79,18 @@ func (scrub *segmentScrub) verifyScannedRecords(file *sharedFile) (err error) {
 	volume := scrub.volume
 	segment, _ := volume.index.getSegment(scrub.number)
 	// A later commit may be in the file, but not yet complete.
-	reader := &windowReader{file: file, endOffset: segment.SizeBytes, owner: volume.buffers.Get(int(max(volume.getMaxReadBytes(), 4*transferBytes)))}
-	defer func() { releaseUnlessAbandoned(reader.owner, err) }()
-	scanner := newScanner(volume.codec, reader, position{Segment: scrub.number})
-	err = scanner.scanRecords(func(record *header, at position) error {
-		if record.action != actionPut || record.Kind == blobstore.KindReplica {
+	reader := &windowReader{file: file, endOffset: segment.SizeBytes, owner: volume.buffers.Get(int(max(volume.getMaxReadBytes(), 4*logformat.TransferBytes)))}
+	defer func() { logformat.ReleaseUnlessAbandoned(reader.owner, err) }()
+	scanner := logformat.NewScanner(volume.codec, reader, logformat.Position{Segment: scrub.number})
+	err = scanner.ScanRecords(func(record *logformat.Header, at logformat.Position) error {
+		if record.Action != logformat.ActionPut || record.Kind == blobstore.KindReplica {
 			return nil
 		}
 		var err error
-		if !record.isInPlace && record.length > 0 {
-			seed := volume.codec.computeInlineSeed(at, &record.Key, record.argument)
-			payload := extent{fileOffset: int64(at.Offset) + headerBytes, payloadBytes: int64(record.length), seed: seed}
-			err = payload.verifyBlocks(scanner, volume.buffers, transferBytes)
+		if !record.IsInPlace && record.Length > 0 {
+			seed := volume.codec.ComputeInlineSeed(at, &record.Key, record.Argument)
+			payload := logformat.Extent{FileOffset: int64(at.Offset) + logformat.HeaderBytes, PayloadBytes: int64(record.Length), Seed: seed}
+			err = payload.VerifyBlocks(scanner, volume.buffers, logformat.TransferBytes)
 		}
 		if errors.Is(err, blobstore.ErrCorrupt) && !errors.Is(err, volumedir.ErrFileDamaged) {
 			var entry locations // The erased source of a move is no reason to read its copy.
@@ -101,7 +102,7 @@ func (scrub *segmentScrub) verifyScannedRecords(file *sharedFile) (err error) {
 		}
 		return err
 	})
-	if err == nil && scanner.skippedBytes != segment.SkippedBytes {
+	if err == nil && scanner.SkippedBytes != segment.SkippedBytes {
 		return volumedir.ErrFileDamaged
 	}
 	return err
@@ -167,7 +168,7 @@ func (reader *windowReader) ReadAt(destination []byte, offset int64) (byteCount 
 		}
 		end := min(start+int64(len(memory)), reader.endOffset)
 		reader.window = byteRange{}
-		if err := readFull(reader.file.ReadAt, memory[keptBytes:end-start], start+int64(keptBytes)); errors.Is(err, blobstore.ErrCorrupt) {
+		if err := logformat.ReadFull(reader.file.ReadAt, memory[keptBytes:end-start], start+int64(keptBytes)); errors.Is(err, blobstore.ErrCorrupt) {
 			return 0, volumedir.ErrFileDamaged
 		} else if err != nil {
 			return 0, err

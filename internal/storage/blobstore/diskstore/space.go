@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 const (
@@ -123,7 +124,7 @@ func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64
 			continue
 		}
 		usage := volume.index.getUsage()
-		fragmentBytes += getStoredBytes(usage.PayloadBytes[blobstore.KindReplica]/replicaBytesPerFragmentByte) + usage.RecordCounts[blobstore.KindReplica]*headerBytes
+		fragmentBytes += logformat.GetStoredBytes(usage.PayloadBytes[blobstore.KindReplica]/replicaBytesPerFragmentByte) + usage.RecordCounts[blobstore.KindReplica]*logformat.HeaderBytes
 		if volume.Class == classCapacity {
 			capacityCount++
 			if isSelected(volume) {

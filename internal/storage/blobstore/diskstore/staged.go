@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -107,11 +108,11 @@ func (store *DiskStore) createBlobOn(volume *volume) (*blobWriter, error) {
 	if err != nil {
 		return nil, volume.handleError(err)
 	}
-	return &blobWriter{store: store, volume: volume, name: name, file: volume.wrapFile(file, name), seed: volume.codec.computeBlobSeed(name.Number)}, nil
+	return &blobWriter{store: store, volume: volume, name: name, file: volume.wrapFile(file, name), seed: volume.codec.ComputeBlobSeed(name.Number)}, nil
 }
 
 func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
-	volume, storedBytes := writer.volume, getStoredBytes(int64(len(data)))
+	volume, storedBytes := writer.volume, logformat.GetStoredBytes(int64(len(data)))
 	if err := cmp.Or(volume.checkHealthy(), volume.checkWritable(), writer.syncErr); err != nil {
 		return err
 	}
@@ -119,10 +120,10 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 		return fmt.Errorf("directory=%q: %w", volume.Path, blobstore.ErrFull)
 	}
 	writer.pendingBytes += storedBytes
-	owner := volume.buffers.Get(int(min(storedBytes, getStoredBytes(transferBytes))))
-	for start, payload := 0, (payloadParts{head: data}); start < len(data); start += transferBytes {
-		stored := payload.appendBlocks(owner.Bytes()[:0], writer.seed+uint32(offset/blockBytes), start, min(start+transferBytes, len(data)))
-		if err := writer.writeStored(stored, getStoredBytes(offset+int64(start))); err != nil {
+	owner := volume.buffers.Get(int(min(storedBytes, logformat.GetStoredBytes(logformat.TransferBytes))))
+	for start, payload := 0, (logformat.PayloadParts{Head: data}); start < len(data); start += logformat.TransferBytes {
+		stored := payload.AppendBlocks(owner.Bytes()[:0], writer.seed+uint32(offset/logformat.BlockBytes), start, min(start+logformat.TransferBytes, len(data)))
+		if err := writer.writeStored(stored, logformat.GetStoredBytes(offset+int64(start))); err != nil {
 			return volume.handleError(err)
 		}
 		if writer.unsyncedBytes += len(stored); writer.unsyncedBytes >= maxUnsyncedBlobBytes {
@@ -193,7 +194,7 @@ func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
 	if staged.blob == nil || staged.isAborted.Load() {
 		return errStagingEnded
 	}
-	wholeBytes := len(data) / blockBytes * blockBytes
+	wholeBytes := len(data) / logformat.BlockBytes * logformat.BlockBytes
 	if err := staged.writeWithOverflow(data[:wholeBytes], offset); err != nil {
 		return fmt.Errorf("write staged replica: offset=%d length=%d: %w", offset, len(data), err)
 	}
@@ -213,8 +214,8 @@ func (staged *stagedReplica) ReadChunk(offset int64) ([]byte, error) {
 	if staged.blob == nil || staged.pieceBytes[offset] < videoid.ChunkBytes {
 		return nil, fmt.Errorf("read staged replica: offset=%d: %w", offset, blobstore.ErrNotFound)
 	}
-	source := extent{payloadBytes: blobstore.MaxPayloadBytes, seed: staged.blob.seed}
-	data, owner, err := source.readRange(staged.blob.file.ReadAt, staged.blob.volume.buffers, offset, videoid.ChunkBytes)
+	source := logformat.Extent{PayloadBytes: blobstore.MaxPayloadBytes, Seed: staged.blob.seed}
+	data, owner, err := source.ReadRange(staged.blob.file.ReadAt, staged.blob.volume.buffers, offset, videoid.ChunkBytes)
 	defer owner.Release()
 	return slices.Clone(data), err
 }
@@ -225,7 +226,7 @@ func (staged *stagedReplica) writeWithOverflow(data []byte, offset int64) error 
 	if !errors.Is(err, blobstore.ErrFull) {
 		return err
 	}
-	target, err := staged.createBlob(staged.blob.volume, staged.blob.pendingBytes+getStoredBytes(int64(len(data))))
+	target, err := staged.createBlob(staged.blob.volume, staged.blob.pendingBytes+logformat.GetStoredBytes(int64(len(data))))
 	if err != nil {
 		return err
 	}
@@ -239,10 +240,10 @@ func (staged *stagedReplica) writeWithOverflow(data []byte, offset int64) error 
 }
 
 func (staged *stagedReplica) copyBlocks(target *blobWriter) error {
-	source := extent{payloadBytes: blobstore.MaxPayloadBytes, seed: staged.blob.seed}
+	source := logformat.Extent{PayloadBytes: blobstore.MaxPayloadBytes, Seed: staged.blob.seed}
 	for start, length := range staged.pieceBytes {
-		for offset, end := start, start+length/blockBytes*blockBytes; offset < end; offset += transferBytes {
-			data, _, err := source.readRange(staged.blob.file.ReadAt, target.volume.buffers, offset, min(transferBytes, end-offset))
+		for offset, end := start, start+length/logformat.BlockBytes*logformat.BlockBytes; offset < end; offset += logformat.TransferBytes {
+			data, _, err := source.ReadRange(staged.blob.file.ReadAt, target.volume.buffers, offset, min(logformat.TransferBytes, end-offset))
 			if err != nil {
 				return staged.blob.volume.handleError(err)
 			}
@@ -287,7 +288,7 @@ func (staged *stagedReplica) finishBlob(id videoid.ID, trailer []byte) error {
 	if err := blobstore.CheckStagedPieces(staged.pieceBytes, id, len(trailer)); err != nil {
 		return err
 	}
-	lastOffset := id.GetSizeBytes() / blockBytes * blockBytes
+	lastOffset := id.GetSizeBytes() / logformat.BlockBytes * logformat.BlockBytes
 	if staged.partialOffset != lastOffset || lastOffset == id.GetSizeBytes() {
 		staged.partialBlock = nil // It belongs to a write that was repeated with another length.
 	}

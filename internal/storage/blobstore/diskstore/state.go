@@ -78,12 +78,12 @@ func (state *nodeState) isMember(volume *volume) bool {
 	return slices.Contains(*state.members.Load(), volume)
 }
 
-// hasLostRecords reports whether a member with more than replicas has failed since the document was written.
+// HasLostRecords reports whether a member with more than replicas has failed since the document was written.
 func (state *nodeState) hasLostRecords() bool {
 	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && !member.hasOnlyReplicas() })
 }
 
-// hasLostVolume is hasLostRecords for records of any kind.
+// hasLostVolume is HasLostRecords for records of any kind.
 func (state *nodeState) hasLostVolume() bool {
 	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && member.hasRecords() })
 }

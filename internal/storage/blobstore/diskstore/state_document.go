@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // maxPreviousTokenCount bounds stateDocument.PreviousTokens. A volume that returns later than that clears the values.
@@ -41,14 +42,14 @@ type stateDocument struct {
 	// HasJoinedCopy means that a volume which has left Awaited is a copy. It has no meaning while Awaited is empty.
 	HasJoinedCopy bool `json:"has_joined_copy,omitempty"`
 	// TailEnds is index.listTailEnds of the volume that has this copy. Releases up to 0.3.0 omit it.
-	TailEnds []position `json:"tail_ends,omitempty"`
+	TailEnds []logformat.Position `json:"tail_ends,omitempty"`
 	// CheckpointEnd is index.getCheckpointEnd of that volume. Releases up to 0.4.0 omit it.
-	CheckpointEnd position `json:"checkpoint_end,omitzero"`
+	CheckpointEnd logformat.Position `json:"checkpoint_end,omitzero"`
 }
 
 // getID identifies the volume by its secret, without revealing that.
 func (volume *volume) getID() string {
-	digest := sha256.Sum256(volume.codec.secret[:])
+	digest := sha256.Sum256(volume.codec.Secret[:])
 	return hex.EncodeToString(digest[:8])
 }
 

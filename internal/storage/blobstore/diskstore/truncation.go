@@ -3,6 +3,8 @@ package diskstore
 import (
 	"math"
 	"slices"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
 // A restore can put older segments beside a newer state file, which then vouches for tombstones that are gone. So
@@ -18,7 +20,7 @@ import (
 // Any other invalid bytes before a checkpoint are lost records.
 
 // getCheckpointEnd returns the end of the log at the last complete checkpoint.
-func (index *index) getCheckpointEnd() position {
+func (index *index) getCheckpointEnd() logformat.Position {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
 	return index.checkpointEnd
@@ -26,7 +28,7 @@ func (index *index) getCheckpointEnd() position {
 
 // listTailEnds returns the end of the log, after the ends of the earlier segments that the last checkpoint does not cover.
 // It omits the segments that are already unlinked or shorter. Valid headers are contiguous from that checkpoint to each end.
-func (index *index) listTailEnds() (ends []position) {
+func (index *index) listTailEnds() (ends []logformat.Position) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
 	for _, end := range append(slices.Clip(index.sealedTailEnds), index.summary.LogEnd) {
@@ -41,9 +43,9 @@ func (index *index) listTailEnds() (ends []position) {
 }
 
 // listRecordedTailEnds returns the ends of the state file that the checkpoint file does not cover.
-func (replayer *replayer) listRecordedTailEnds() []position {
-	return slices.DeleteFunc(slices.Clone(replayer.state.TailEnds), func(end position) bool {
-		return !replayer.latest.LogEnd.isBefore(end)
+func (replayer *replayer) listRecordedTailEnds() []logformat.Position {
+	return slices.DeleteFunc(slices.Clone(replayer.state.TailEnds), func(end logformat.Position) bool {
+		return !replayer.latest.LogEnd.IsBefore(end)
 	})
 }
 
@@ -59,19 +61,19 @@ func (replayer *replayer) recordShortLog() {
 }
 
 // checkRecordedEnds detects a log that lacks a recorded end. It covers the ends up to scannedEnd.
-func (replayer *replayer) checkRecordedEnds(scannedEnd position) {
+func (replayer *replayer) checkRecordedEnds(scannedEnd logformat.Position) {
 	// The index knows the keys before replayer.start.
-	isScanned := func(end position) bool { return replayer.start.isBefore(end) && !scannedEnd.isBefore(end) }
-	lacksTailEnd := slices.ContainsFunc(replayer.listRecordedTailEnds(), func(end position) bool {
+	isScanned := func(end logformat.Position) bool { return replayer.start.IsBefore(end) && !scannedEnd.IsBefore(end) }
+	lacksTailEnd := slices.ContainsFunc(replayer.listRecordedTailEnds(), func(end logformat.Position) bool {
 		return isScanned(end) && replayer.contiguousEnds[end.Segment] < end.Offset
 	})
-	lacksSegmentEnd := slices.ContainsFunc(replayer.latest.SegmentEnds, func(end position) bool {
+	lacksSegmentEnd := slices.ContainsFunc(replayer.latest.SegmentEnds, func(end logformat.Position) bool {
 		segment, _ := replayer.volume.index.getSegment(end.Segment)
 		return isScanned(end) && segment.SizeBytes < int64(end.Offset)
 	})
 	// Without the last checkpoint file, nothing shows whether the segments before its LogEnd are complete.
 	checkpointEnd := replayer.state.CheckpointEnd
-	lacksCheckpoint := replayer.start.isBefore(checkpointEnd) && replayer.latest.LogEnd.isBefore(checkpointEnd)
+	lacksCheckpoint := replayer.start.IsBefore(checkpointEnd) && replayer.latest.LogEnd.IsBefore(checkpointEnd)
 	if lacksTailEnd || lacksSegmentEnd || lacksCheckpoint {
 		replayer.recordShortLog()
 	}
@@ -81,7 +83,7 @@ func (replayer *replayer) checkRecordedEnds(scannedEnd position) {
 func (replayer *replayer) countMissingSegments(segments []uint32) int {
 	missing := map[uint32]bool{}
 	for _, end := range slices.Concat(replayer.listRecordedTailEnds(), replayer.latest.SegmentEnds) {
-		if _, isPresent := slices.BinarySearch(segments, end.Segment); !isPresent && replayer.start.isBefore(end) {
+		if _, isPresent := slices.BinarySearch(segments, end.Segment); !isPresent && replayer.start.IsBefore(end) {
 			missing[end.Segment] = true
 		}
 	}
@@ -89,27 +91,27 @@ func (replayer *replayer) countMissingSegments(segments []uint32) int {
 }
 
 // checkSkippedBytes detects lost records among the bytes that records has skipped so far.
-func (replayer *replayer) checkSkippedBytes(records *scanner) {
-	if records.hasLostRecords || records.hasBadSector {
+func (replayer *replayer) checkSkippedBytes(records *logformat.Scanner) {
+	if records.HasLostRecords || records.HasBadSector {
 		replayer.hasLostRecords = true
 	}
-	if records.skippedBytes == 0 {
+	if records.SkippedBytes == 0 {
 		return
 	}
-	index, recordedBytes := replayer.volume.index, replayer.latest.SkippedBytes[records.segment]
-	if records.skippedBytes > recordedBytes && records.firstGap.isBefore(index.checkpointEnd) {
+	index, recordedBytes := replayer.volume.index, replayer.latest.SkippedBytes[records.Segment]
+	if records.SkippedBytes > recordedBytes && records.FirstGap.IsBefore(index.checkpointEnd) {
 		replayer.recordShortLog()
 	}
 	replayer.volume.hasLogGap = true
-	index.updateSegment(records.segment, func(segment *segmentState) {
-		segment.SkippedBytes = max(segment.SkippedBytes, records.skippedBytes)
-		segment.isDamaged = segment.isDamaged || records.hasBadSector
+	index.updateSegment(records.Segment, func(segment *segmentState) {
+		segment.SkippedBytes = max(segment.SkippedBytes, records.SkippedBytes)
+		segment.isDamaged = segment.isDamaged || records.HasBadSector
 	})
 }
 
 // checkMarkedSegment detects invalid bytes that the replay has not seen. They may have been a tombstone in place.
-func (replayer *replayer) checkMarkedSegment(records *scanner) {
-	if records.skippedBytes > replayer.latest.SkippedBytes[records.segment] && records.firstGap.isBefore(replayer.start) {
+func (replayer *replayer) checkMarkedSegment(records *logformat.Scanner) {
+	if records.SkippedBytes > replayer.latest.SkippedBytes[records.Segment] && records.FirstGap.IsBefore(replayer.start) {
 		replayer.recordShortLog()
 	}
 }
@@ -117,10 +119,10 @@ func (replayer *replayer) checkMarkedSegment(records *scanner) {
 // compareWithDocuments follows the replay.
 func (replayer *replayer) compareWithDocuments() {
 	index, start := replayer.volume.index, replayer.start
-	replayer.checkRecordedEnds(position{Segment: math.MaxUint32})
+	replayer.checkRecordedEnds(logformat.Position{Segment: math.MaxUint32})
 	index.alignWithDocuments(replayer.latest, replayer.listRecordedTailEnds(), replayer.contiguousEnds)
 	// contiguousEnds is valid for listTailEnds only if it was measured from the LogEnd that the checkpoint file has.
-	if _, isReplayed := replayer.contiguousEnds[start.Segment]; isReplayed && replayer.latest.LogEnd.isBefore(start) {
+	if _, isReplayed := replayer.contiguousEnds[start.Segment]; isReplayed && replayer.latest.LogEnd.IsBefore(start) {
 		replayer.contiguousEnds[start.Segment] = 0
 	}
 	index.contiguousEnds = replayer.contiguousEnds
@@ -128,16 +130,16 @@ func (replayer *replayer) compareWithDocuments() {
 
 // alignWithDocuments keeps a replay from moving the end of the log back over compacted segments or erased records.
 // It makes a checkpoint due if latest does not describe the log. The index is not shared yet.
-func (index *index) alignWithDocuments(latest checkpointDocument, tailEnds []position, contiguousEnds map[uint32]uint32) {
+func (index *index) alignWithDocuments(latest checkpointDocument, tailEnds []logformat.Position, contiguousEnds map[uint32]uint32) {
 	for _, end := range append(slices.Clip(tailEnds), latest.LogEnd) {
-		if index.summary.LogEnd.isBefore(end) {
+		if index.summary.LogEnd.IsBefore(end) {
 			index.summary.LogEnd, index.summary.LastFile = end, max(index.summary.LastFile, end.Segment)
 		}
 	}
 	// A void record may span an end that the state file recorded earlier, and no replay can start inside a record.
 	logEnd := &index.summary.LogEnd
 	logEnd.Offset = max(logEnd.Offset, contiguousEnds[logEnd.Segment])
-	isOutdated := func(end position) bool {
+	isOutdated := func(end logformat.Position) bool {
 		segment, _ := index.getSegment(end.Segment)
 		return segment.LiveBytes == 0 || segment.SizeBytes < int64(end.Offset)
 	}

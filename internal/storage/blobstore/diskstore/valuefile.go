@@ -24,6 +24,8 @@ const (
 	maxFileValueBytes      = 64 << 20
 )
 
+var valueChecksumTable = crc32.MakeTable(crc32.Castagnoli)
+
 // valueFile is one version of a value. The highest generation is the current one.
 type valueFile struct {
 	name       string
@@ -32,7 +34,7 @@ type valueFile struct {
 }
 
 func computeValueChecksum(name string, content []byte) uint32 {
-	return crc32.Update(crc32.Checksum([]byte(name), castagnoliTable), castagnoliTable, content)
+	return crc32.Update(crc32.Checksum([]byte(name), valueChecksumTable), valueChecksumTable, content)
 }
 
 func (file valueFile) encodeContent() []byte {

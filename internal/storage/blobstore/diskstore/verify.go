@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -98,26 +99,26 @@ func cutRun(records []locatedRecord) []locatedRecord {
 func verifyRun(file io.ReaderAt, run []locatedRecord, keys []blobstore.Key, isIntact []bool) error {
 	volume, start := run[0].volume, int64(run[0].Offset)
 	owner := volume.buffers.Get(int(run[len(run)-1].getEnd() - start))
-	err := readFull(file.ReadAt, owner.Bytes(), start)
-	defer releaseUnlessAbandoned(owner, err)
+	err := logformat.ReadFull(file.ReadAt, owner.Bytes(), start)
+	defer logformat.ReleaseUnlessAbandoned(owner, err)
 	if err != nil {
 		return err
 	}
 	for index := range run {
 		record, id := &run[index], &keys[run[index].keyIndex].ID
 		stored := owner.Bytes()[int64(record.Offset)-start : record.getEnd()-start]
-		actual, isValid := volume.codec.parseHeader(stored, record.position)
+		actual, isValid := volume.codec.ParseHeader(stored, record.Position)
 		_, payload := volume.locatePayload(id, record.location)
-		isIntact[record.keyIndex] = isValid && record.matchesHeader(id, &actual) && payload.checkBlocks(stored[headerBytes:], 0) == nil
+		isIntact[record.keyIndex] = isValid && record.matchesHeader(id, &actual) && payload.CheckBlocks(stored[logformat.HeaderBytes:], 0) == nil
 	}
 	return nil
 }
 
-func (location location) matchesHeader(id *videoid.ID, actual *header) bool {
+func (location location) matchesHeader(id *videoid.ID, actual *logformat.Header) bool {
 	expected := location.getHeader(*id)
-	expected.isBatchStart = actual.isBatchStart
-	if actual.isInPlace {
-		expected.isInPlace, expected.length = true, actual.length
+	expected.IsBatchStart = actual.IsBatchStart
+	if actual.IsInPlace {
+		expected.IsInPlace, expected.Length = true, actual.Length
 	}
 	return *actual == expected
 }
@@ -125,7 +126,7 @@ func (location location) matchesHeader(id *videoid.ID, actual *header) bool {
 // verifyRecord checks the header and the payload as the device has them.
 func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
 	err := volume.withUncachedFile(files, volumedir.FileName{Number: record.Segment}, func(file *sharedFile) error {
-		actual, err := volume.codec.readHeader(file, record.position)
+		actual, err := volume.codec.ReadHeader(file, record.Position)
 		if err == nil && !record.matchesHeader(id, &actual) {
 			return fmt.Errorf("header differs from the index: segment=%d offset=%d: %w", record.Segment, record.Offset, blobstore.ErrCorrupt)
 		}
@@ -136,7 +137,7 @@ func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record l
 	}
 	name, payload := volume.locatePayload(id, record)
 	return volume.withUncachedFile(files, name, func(file *sharedFile) error {
-		return payload.verifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
+		return payload.VerifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -49,7 +50,7 @@ type volume struct {
 	erasureTakesSpace bool
 	// storedFormatVersion is the clustermap.FormatVersion in the identity file.
 	storedFormatVersion atomic.Uint32
-	codec               *codec
+	codec               *logformat.Codec
 	index               *index
 	files               fileCache
 	badSectors          *badsector.Tracker
@@ -128,20 +129,20 @@ func (volume *volume) ignoreFailure(err error) error {
 	return nil
 }
 
-func (volume *volume) locatePayload(id *videoid.ID, record location) (volumedir.FileName, extent) {
+func (volume *volume) locatePayload(id *videoid.ID, record location) (volumedir.FileName, logformat.Extent) {
 	if record.blob != 0 {
 		return volumedir.FileName{Number: record.blob, IsBlob: true},
-			extent{payloadBytes: int64(record.payloadBytes), seed: volume.codec.computeBlobSeed(record.blob)}
+			logformat.Extent{PayloadBytes: int64(record.payloadBytes), Seed: volume.codec.ComputeBlobSeed(record.blob)}
 	}
 	key := record.getKey(*id)
-	return volumedir.FileName{Number: record.Segment}, extent{
-		fileOffset:   int64(record.Offset) + headerBytes,
-		payloadBytes: int64(record.payloadBytes),
-		seed:         volume.codec.computeInlineSeed(record.position, &key, record.profile),
+	return volumedir.FileName{Number: record.Segment}, logformat.Extent{
+		FileOffset:   int64(record.Offset) + logformat.HeaderBytes,
+		PayloadBytes: int64(record.payloadBytes),
+		Seed:         volume.codec.ComputeInlineSeed(record.Position, &key, record.profile),
 	}
 }
 
-// readRange is Store.ReadRange of record. request.Length is not negative, and the range is inside the payload.
+// ReadRange is Store.ReadRange of record. request.Length is not negative, and the range is inside the payload.
 func (volume *volume) readRange(request *blobstore.Range, record location) ([]byte, *buffer.Buffer, error) {
 	if request.Length == 0 {
 		return []byte{}, nil, nil
@@ -156,14 +157,14 @@ func (volume *volume) readRange(request *blobstore.Range, record location) ([]by
 	}
 	defer file.release()
 	reader := queuedReader{file: file, class: request.Class}
-	if record.kind == blobstore.KindFragment && !request.SkipsReadAhead && request.Length < payload.payloadBytes {
-		reader.window = payload.getReadAheadRange(request.Offset, request.Length)
+	if record.kind == blobstore.KindFragment && !request.SkipsReadAhead && request.Length < payload.PayloadBytes {
+		reader.window = getReadAheadRange(payload, request.Offset, request.Length)
 	}
-	data, owner, err := payload.readRange(reader.ReadAt, volume.buffers, request.Offset, request.Length)
+	data, owner, err := payload.ReadRange(reader.ReadAt, volume.buffers, request.Offset, request.Length)
 	return data, owner, volume.handleError(err)
 }
 
-// readInterruptibly is readRange for a caller that holds locks, and so must not block in opening the file either.
+// readInterruptibly is ReadRange for a caller that holds locks, and so must not block in opening the file either.
 func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, length int64) ([]byte, *buffer.Buffer, error) {
 	var data []byte
 	owner, err := callInterruptibly(volume, func() (owner *buffer.Buffer, err error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -30,7 +31,7 @@ func (store *DiskStore) Put(records []blobstore.Record) []error {
 	return errs
 }
 
-// putRecords stores records[index], and sets errs[index], for each index of remaining. isInPlace requires tombstones.
+// putRecords stores records[index], and sets errs[index], for each index of remaining. IsInPlace requires tombstones.
 func (store *DiskStore) putRecords(records []blobstore.Record, remaining []int, errs []error, isInPlace bool) {
 	// Each further attempt follows a failed commit, and avoids the volumes that refused one.
 	refusals := make([]error, len(store.specs))
@@ -98,8 +99,8 @@ func (batch *putBatch) commitPlanned() {
 	batch.commitAndSupersede()
 	for _, put := range batch.planned {
 		put.video.lastPlan = 0
-		if !put.isInPlace {
-			batch.volumes[put.volumeIndex].space.pendingBytes.Add(-put.getRecordBytes())
+		if !put.IsInPlace {
+			batch.volumes[put.volumeIndex].space.pendingBytes.Add(-put.GetRecordBytes())
 		}
 		if put.err != nil {
 			batch.errs[put.recordIndex], batch.refusals[put.volumeIndex] = put.err, put.err
@@ -151,7 +152,7 @@ func (batch *putBatch) planRecord(video *videoState, record *blobstore.Record, r
 	if record.Kind == blobstore.KindReplica {
 		requiredVolumeIndex = -1 // The old replica is dropped from wherever it is.
 	}
-	newHeader := newPutHeader(record)
+	newHeader := logformat.NewPutHeader(record)
 	volumeIndex, err := batch.admitRecord(&newHeader, requiredVolumeIndex, false)
 	if record.Kind == blobstore.KindFragment && errors.Is(err, blobstore.ErrFull) {
 		batch.requestOverflowReturn()
@@ -161,14 +162,14 @@ func (batch *putBatch) planRecord(video *videoState, record *blobstore.Record, r
 	}
 	if record.Kind == blobstore.KindReplica && errors.Is(err, blobstore.ErrFull) && record.ID.GetMediaType() == videoid.MediaTypeS3Journal {
 		if volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true); err == nil {
-			batch.volumes[volumeIndex].index.journalGrant.addBytes(newHeader.getRecordBytes())
+			batch.volumes[volumeIndex].index.journalGrant.addBytes(newHeader.GetRecordBytes())
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), newHeader.length, err)
+		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), newHeader.Length, err)
 	}
 	queued := batch.queueRecord(video, volumeIndex, newHeader)
-	queued.payload = payloadParts{record.Payload, record.Trailer}
+	queued.payload = logformat.PayloadParts{Head: record.Payload, Trailer: record.Trailer}
 	batch.addPlan(queued, recordIndex)
 	return nil
 }
@@ -188,8 +189,8 @@ func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *blob
 		return false
 	}
 	var expected []byte
-	for offset, payload := 0, (payloadParts{record.Payload, record.Trailer}); offset < int(stored.payloadBytes); offset += transferBytes {
-		expected = payload.appendRange(expected[:0], offset, min(offset+transferBytes, int(stored.payloadBytes)))
+	for offset, payload := 0, (logformat.PayloadParts{Head: record.Payload, Trailer: record.Trailer}); offset < int(stored.payloadBytes); offset += logformat.TransferBytes {
+		expected = payload.AppendRange(expected[:0], offset, min(offset+logformat.TransferBytes, int(stored.payloadBytes)))
 		actual, owner, err := volume.readInterruptibly(video.id, stored, int64(offset), int64(len(expected)))
 		if err != nil || !bytes.Equal(actual, expected) {
 			return false
@@ -212,7 +213,7 @@ func (batch *putBatch) verifyStored(holder *volume, video *videoState, stored lo
 }
 
 // admitRecord chooses a volume and adds the record to its pending bytes. requiredVolumeIndex may be -1.
-func (batch *putBatch) admitRecord(record *header, requiredVolumeIndex int, hasGrant bool) (volumeIndex int, err error) {
+func (batch *putBatch) admitRecord(record *logformat.Header, requiredVolumeIndex int, hasGrant bool) (volumeIndex int, err error) {
 	err = errNoVolume
 	for rank := range batch.volumes {
 		volumeIndex = batch.getVolumeIndex(&record.ID, record.Kind, rank)
@@ -225,7 +226,7 @@ func (batch *putBatch) admitRecord(record *header, requiredVolumeIndex int, hasG
 		case !volume.isHealthy():
 		case volume.checkWritable() != nil:
 			err = cmp.Or(volume.checkWritable(), err)
-		case volume.space.admitBytes(record.getRecordBytes(), batch.getFreeSpace(volumeIndex).getFreeBytes(record.Kind, hasGrant)):
+		case volume.space.admitBytes(record.GetRecordBytes(), batch.getFreeSpace(volumeIndex).getFreeBytes(record.Kind, hasGrant)):
 			return volumeIndex, nil
 		default:
 			err = blobstore.ErrFull

@@ -1,4 +1,4 @@
-package diskstore
+package logformat
 
 import (
 	"bytes"
@@ -11,71 +11,72 @@ import (
 
 const scanWindowBytes = 64 << 10
 
-// scanner iterates over the valid headers of a segment. After invalid bytes it searches for the next
+// Scanner iterates over the valid headers of a segment. After invalid bytes it searches for the next
 // valid header, so a corrupt record does not hide its neighbours.
-type scanner struct {
-	codec   *codec
+type Scanner struct {
+	codec   *Codec
 	file    io.ReaderAt
-	segment uint32
+	Segment uint32
 
 	offset       int64 // where the next header is expected
 	window       []byte
 	windowOffset int64
-	skippedBytes int64    // those that no valid header covers
-	firstGap     position // of the first skipped byte
+	SkippedBytes int64    // those that no valid header covers
+	FirstGap     Position // of the first skipped byte
 
-	// hasLostRecords reports invalid bytes before the start of a later group commit. Those bytes had
+	// HasLostRecords reports invalid bytes before the start of a later group commit. Those bytes had
 	// been fsynced, so they are corruption and not a torn tail.
-	hasLostRecords bool
-	// hasBadSector reports unreadable pages. The search for headers sees zeros in their place.
-	hasBadSector bool
+	HasLostRecords bool
+	// HasBadSector reports unreadable pages. The search for headers sees zeros in their place.
+	HasBadSector bool
 }
 
-func newScanner(codec *codec, file io.ReaderAt, start position) *scanner {
-	return &scanner{
-		codec: codec, file: file, segment: start.Segment,
+// NewScanner returns a scanner of the segment in file, from start on.
+func NewScanner(codec *Codec, file io.ReaderAt, start Position) *Scanner {
+	return &Scanner{
+		codec: codec, file: file, Segment: start.Segment,
 		offset: int64(start.Offset), window: make([]byte, 0, scanWindowBytes),
 	}
 }
 
-// scanRecords calls visit for every valid header up to the end of the file, or until visit fails.
-func (scanner *scanner) scanRecords(visit func(record *header, at position) error) error {
+// ScanRecords calls visit for every valid header up to the end of the file, or until visit fails.
+func (scanner *Scanner) ScanRecords(visit func(record *Header, at Position) error) error {
 	for {
-		source, err := scanner.peekBytes(scanner.offset, headerBytes)
-		if err != nil || len(source) < headerBytes {
-			if scanner.skippedBytes > 0 { // The count must not change when an erasure zeroes these bytes.
-				scanner.skippedBytes += int64(len(source))
+		source, err := scanner.peekBytes(scanner.offset, HeaderBytes)
+		if err != nil || len(source) < HeaderBytes {
+			if scanner.SkippedBytes > 0 { // The count must not change when an erasure zeroes these bytes.
+				scanner.SkippedBytes += int64(len(source))
 			}
 			return err
 		}
-		at := position{Segment: scanner.segment, Offset: uint32(scanner.offset)}
-		record, isValid := scanner.codec.parseHeader(source, at)
+		at := Position{Segment: scanner.Segment, Offset: uint32(scanner.offset)}
+		record, isValid := scanner.codec.ParseHeader(source, at)
 		if !isValid {
 			scanner.skipToNextMagic(source)
 			continue
 		}
-		scanner.hasLostRecords = scanner.hasLostRecords || (scanner.skippedBytes > 0 && record.isBatchStart)
-		scanner.offset += record.getRecordBytes()
+		scanner.HasLostRecords = scanner.HasLostRecords || (scanner.SkippedBytes > 0 && record.IsBatchStart)
+		scanner.offset += record.GetRecordBytes()
 		if err := visit(&record, at); err != nil {
 			return err
 		}
 	}
 }
 
-func (scanner *scanner) skipToNextMagic(source []byte) {
-	if scanner.skippedBytes == 0 {
-		scanner.firstGap = position{Segment: scanner.segment, Offset: uint32(scanner.offset)}
+func (scanner *Scanner) skipToNextMagic(source []byte) {
+	if scanner.SkippedBytes == 0 {
+		scanner.FirstGap = Position{Segment: scanner.Segment, Offset: uint32(scanner.offset)}
 	}
 	distance := len(source)
 	if magicIndex := bytes.IndexByte(source[1:], headerMagic); magicIndex >= 0 {
 		distance = 1 + magicIndex
 	}
 	scanner.offset += int64(distance)
-	scanner.skippedBytes += int64(distance)
+	scanner.SkippedBytes += int64(distance)
 }
 
 // peekBytes returns the buffered bytes from offset on: at least minimumBytes, unless the file ends first.
-func (scanner *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
+func (scanner *Scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
 	if offset < scanner.windowOffset || offset+int64(minimumBytes) > scanner.windowOffset+int64(len(scanner.window)) {
 		byteCount, err := scanner.file.ReadAt(scanner.window[:scanWindowBytes], offset)
 		if errors.Is(err, badsector.ErrBadSector) {
@@ -90,14 +91,14 @@ func (scanner *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error
 }
 
 // readPages fills buffer one page at a time, with zeros for each unreadable page.
-func (scanner *scanner) readPages(buffer []byte, offset int64) (totalBytes int, err error) {
+func (scanner *Scanner) readPages(buffer []byte, offset int64) (totalBytes int, err error) {
 	for totalBytes < len(buffer) && err == nil {
 		start := offset + int64(totalBytes)
 		page := buffer[totalBytes:min(len(buffer), totalBytes+volumedir.PageBytes-int(start%volumedir.PageBytes))]
 		var byteCount int
 		if byteCount, err = scanner.file.ReadAt(page, start); errors.Is(err, badsector.ErrBadSector) {
 			clear(page)
-			byteCount, err, scanner.hasBadSector = len(page), nil, true
+			byteCount, err, scanner.HasBadSector = len(page), nil, true
 		}
 		totalBytes += byteCount
 	}
@@ -105,12 +106,12 @@ func (scanner *scanner) readPages(buffer []byte, offset int64) (totalBytes int, 
 }
 
 // ReadAt serves short reads from the window, so that small payloads cost no system call.
-func (scanner *scanner) ReadAt(buffer []byte, offset int64) (int, error) {
+func (scanner *Scanner) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) > scanWindowBytes {
 		return scanner.file.ReadAt(buffer, offset)
 	}
 	source, err := scanner.peekBytes(offset, len(buffer))
-	if scanner.hasBadSector { // The zeros in the window could equal the payload, and pass for readable.
+	if scanner.HasBadSector { // The zeros in the window could equal the payload, and pass for readable.
 		return scanner.file.ReadAt(buffer, offset)
 	}
 	if err == nil && len(source) < len(buffer) {
