@@ -7,7 +7,7 @@ func listStoreGuards() []guard {
 	return []guard{
 		{
 			"the store keeps a duplicate only after verifying it", storeDirectory + "reconcile.go",
-			"stored.location); err == nil {", "stored.location); err == nil || errors.Is(err, blobstore.ErrCorrupt) {",
+			"stored.Location); err == nil {", "stored.Location); err == nil || errors.Is(err, blobstore.ErrCorrupt) {",
 			"TestReconciliationKeepsIntactCopy",
 		},
 		{
@@ -46,7 +46,7 @@ func listStoreGuards() []guard {
 			"TestRestartCountsOnlyDurableRecords",
 		},
 		{
-			"the store loads only a durable checkpoint", storeDirectory + "database.go",
+			"the store loads only a durable checkpoint", storeDirectory + "indexdb/database.go",
 			"strings.HasPrefix(name, manifestPrefix)", "strings.HasPrefix(name, \"none\")",
 			"TestRestartLoadsOnlyDurableCheckpoint",
 		},
@@ -57,7 +57,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store erases only records that the index does not refer to", storeDirectory + "erase.go",
-			"entry.findLiveBytes(at)", "0 * entry.findLiveBytes(at)",
+			"entry.FindLiveBytes(at)", "0 * entry.FindLiveBytes(at)",
 			"TestDeadPayloadsAreErased",
 		},
 		{
@@ -72,7 +72,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store coalesces only records that the index does not refer to", storeDirectory + "coalesce.go",
-			"entry.findLiveBytes(at)", "0 * entry.findLiveBytes(at)",
+			"entry.FindLiveBytes(at)", "0 * entry.FindLiveBytes(at)",
 			"TestDeletesFreeSpaceWithoutCheckpoint",
 		},
 		{

@@ -1,6 +1,9 @@
 package diskstore
 
-import "github.com/coralreel/coralreel/internal/storage/blobstore"
+import (
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
+)
 
 // CountAbortMarkers implements blobstore.Store.
 func (store *DiskStore) CountAbortMarkers(group uint32) (markerCount uint32) {
@@ -21,12 +24,12 @@ func (index *index) countAbortMarkers(group uint32) uint32 {
 	return 0
 }
 
-func (group *groupState) updateAbortMarkerCount(old, updated locations) {
-	if updated.hasKind(blobstore.KindTombstone) {
+func (group *groupState) updateAbortMarkerCount(old, updated indexdb.Locations) {
+	if updated.HasKind(blobstore.KindTombstone) {
 		group.abortMarkerCount++
 	}
 	// Release 0.4.0 does not count the markers that an import gives it.
-	if old.hasKind(blobstore.KindTombstone) && group.abortMarkerCount > 0 {
+	if old.HasKind(blobstore.KindTombstone) && group.abortMarkerCount > 0 {
 		group.abortMarkerCount--
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -45,7 +46,7 @@ func hasCopiedDocument(directory volumedir.Directory) (bool, error) {
 func (volume *volume) checkCheckpointIsLatest(latest checkpointDocument) error {
 	expectedLogEnd := cmp.Or(latest.RebuildEnd, latest.LogEnd)
 	if logEnd := volume.index.summary.LogEnd; logEnd.IsBefore(expectedLogEnd) {
-		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", errIndexCorrupt, logEnd, expectedLogEnd)
+		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", indexdb.ErrIndexCorrupt, logEnd, expectedLogEnd)
 	}
 	return nil
 }
@@ -97,8 +98,8 @@ func (volume *volume) dropReplicasWithoutBlob(blobs map[uint32]bool) error {
 		if err != nil {
 			return err
 		}
-		replica, _ := entry.findRecord(blobstore.KindReplica, 0)
-		volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(replica.getKey(id), replica.Position), entry: &entry}})
+		replica, _ := entry.FindRecord(blobstore.KindReplica, 0)
+		volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(replica.GetKey(id), replica.Position), entry: &entry}})
 	}
 	return nil
 }

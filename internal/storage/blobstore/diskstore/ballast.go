@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -36,7 +37,7 @@ func (volume *volume) getBallastBytes(usage *volumeUsage) int64 {
 	headroomBytes := deletionBytes + min(deletionBytes, maxRelocationHeadroomBytes) // The rounded size still holds both.
 	sizeBytes := max(volumedir.PageBytes, 2*headroomBytes, min(usage.allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
 	if volume.erasureTakesSpace { // The rounded size still holds a compaction, which replaces erasure on a full disk.
-		sizeBytes = max(sizeBytes, 2*(min(usage.allocatedBytes, volume.space.getSegmentBytes())+2*minCheckpointFreeBytes))
+		sizeBytes = max(sizeBytes, 2*(min(usage.allocatedBytes, volume.space.getSegmentBytes())+2*indexdb.MinCheckpointFreeBytes))
 	}
 	return 1 << (bits.Len64(uint64(sizeBytes)) - 1)
 }

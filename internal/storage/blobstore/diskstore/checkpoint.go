@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
@@ -20,7 +21,7 @@ import (
 //	'e' group(4)        count(4) of abort markers, unless it is 0
 //	'r' ID              blob number(4) of the video's replica
 //	's' segment(4)      segmentUsage, field by field
-//	'v' ID              locations.appendEncoded
+//	'v' ID              locations.AppendEncoded
 //
 // Open loads the 'v' keys only if they are few.
 const (
@@ -147,7 +148,7 @@ func (checkpoint *checkpoint) listLatestChanges() (latest []*change) {
 	})
 	hadReplica := false
 	for index, current := range sorted {
-		hadReplica = hadReplica || current.previous.hasKind(blobstore.KindReplica)
+		hadReplica = hadReplica || current.previous.HasKind(blobstore.KindReplica)
 		if index+1 == len(sorted) || sorted[index+1].id != current.id {
 			checkpoint.updateReplicaKey(current.change, hadReplica)
 			latest, hadReplica = append(latest, current.change), false
@@ -157,34 +158,34 @@ func (checkpoint *checkpoint) listLatestChanges() (latest []*change) {
 }
 
 func (checkpoint *checkpoint) updateReplicaKey(changed *change, hadReplica bool) {
-	if replica, hasReplica := changed.entry.findRecord(blobstore.KindReplica, 0); hasReplica {
-		checkpoint.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = binary.LittleEndian.AppendUint32(nil, replica.blob)
+	if replica, hasReplica := changed.entry.FindRecord(blobstore.KindReplica, 0); hasReplica {
+		checkpoint.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = binary.LittleEndian.AppendUint32(nil, replica.Blob)
 	} else if hadReplica {
 		checkpoint.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = nil
 	}
 }
 
-func (checkpoint *checkpoint) writeChanges(set setFunction) {
+func (checkpoint *checkpoint) writeChanges(set indexdb.SetFunction) {
 	latest := checkpoint.listLatestChanges()
 	for _, key := range slices.Sorted(maps.Keys(checkpoint.metadata)) {
 		set([]byte(key), checkpoint.metadata[key])
 	}
 	var key, value []byte
 	for _, changed := range latest {
-		key, value = append(append(key[:0], prefixEntry), changed.id[:]...), changed.entry.appendEncoded(value[:0])
+		key, value = append(append(key[:0], prefixEntry), changed.id[:]...), changed.entry.AppendEncoded(value[:0])
 		set(key, value)
 	}
 }
 
 // persistCheckpoint stores the checkpoint, then frees the memory of what has not changed again.
 func (index *index) persistCheckpoint(captured *checkpoint) error {
-	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
+	if err := index.database.IngestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
 	}
 	index.mutex.Lock()
 	index.storedLogEnd = captured.logEnd
 	index.mutex.Unlock()
-	if err := index.database.directory.WriteDocument(checkpointFileName, captured.document); err != nil {
+	if err := index.database.Directory.WriteDocument(checkpointFileName, captured.document); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
 	index.mutex.Lock()
@@ -210,9 +211,9 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 
 // loadCheckpoint fills an empty index that is not shared yet.
 func (index *index) loadCheckpoint() error {
-	err := index.database.scanRange([]byte{prefixSummary}, []byte{prefixEntry}, math.MaxInt, func(key, value []byte) error {
+	err := index.database.ScanRange([]byte{prefixSummary}, []byte{prefixEntry}, math.MaxInt, func(key, value []byte) error {
 		if !index.loadKey(key[0], key[1:], value) {
-			return fmt.Errorf("load checkpoint: prefix=%q keyBytes=%d valueBytes=%d: %w", key[0], len(key), len(value), errIndexCorrupt)
+			return fmt.Errorf("load checkpoint: prefix=%q keyBytes=%d valueBytes=%d: %w", key[0], len(key), len(value), indexdb.ErrIndexCorrupt)
 		}
 		return nil
 	})
@@ -224,7 +225,7 @@ func (index *index) loadCheckpoint() error {
 	}
 	index.isResident = true
 	for _, number := range slices.Sorted(maps.Keys(index.groups)) {
-		index.groups[number].locators, err = index.readLocators(number, func(id *videoid.ID, entry locations) {
+		index.groups[number].locators, err = index.readLocators(number, func(id *videoid.ID, entry indexdb.Locations) {
 			if index.isResident {
 				index.storeEntry(id, entry)
 			}

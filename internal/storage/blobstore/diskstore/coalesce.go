@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -190,7 +191,7 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 			if err != nil {
 				return err
 			}
-			if current.liveBytes = entry.findLiveBytes(at); current.liveBytes > 0 {
+			if current.liveBytes = entry.FindLiveBytes(at); current.liveBytes > 0 {
 				current.liveID = new(record.ID)
 			}
 			current.isTombstone = record.Action == logformat.ActionPut && record.Kind == blobstore.KindTombstone
@@ -212,15 +213,15 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 
 // isNeededByReplay reports the last copy of a dropped tombstone. A start does without one in place, because it removes the
 // overwritten record together with the run, unless the stored index lists the tombstone, which would then count as lost.
-func (volume *volume) isNeededByReplay(record *logformat.Header, entry locations) (bool, error) {
-	if record.Action != logformat.ActionPut || record.Kind != blobstore.KindTombstone || entry.hasKind(blobstore.KindTombstone) {
+func (volume *volume) isNeededByReplay(record *logformat.Header, entry indexdb.Locations) (bool, error) {
+	if record.Action != logformat.ActionPut || record.Kind != blobstore.KindTombstone || entry.HasKind(blobstore.KindTombstone) {
 		return false, nil
 	}
 	if !record.IsInPlace || len(entry) > 0 { // With an entry, its commit may be in progress.
 		return true, nil
 	}
-	stored, err := volume.index.database.appendLocations(nil, encodeVideoKey(prefixEntry, &record.ID))
-	return stored.hasKind(blobstore.KindTombstone), err
+	stored, err := volume.index.database.AppendLocations(nil, encodeVideoKey(prefixEntry, &record.ID))
+	return stored.HasKind(blobstore.KindTombstone), err
 }
 
 // voidDeadRuns frees the runs without a live record that contain a whole page.
@@ -382,7 +383,7 @@ func (volume *volume) dropCoalescedRecords(voidRanges map[uint32][]byteRange) er
 			for _, video := range listed {
 				for _, record := range slices.Clone(video.entry) {
 					if containsOffset(voidRanges[record.Segment], int64(record.Offset)) {
-						volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(record.getKey(video.id), record.Position), entry: &video.entry}})
+						volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(record.GetKey(video.id), record.Position), entry: &video.entry}})
 					}
 				}
 			}

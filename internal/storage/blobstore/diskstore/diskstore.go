@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 )
 
 var errClosed = fmt.Errorf("store is closed: %w", blobstore.ErrUnavailable)
@@ -73,7 +74,7 @@ func Open(options Options) (*DiskStore, error) {
 	store := &DiskStore{
 		options: options, specs: specs, locks: newVideoLocks(), closed: make(chan struct{}),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		blockCache: pebble.NewCache(blockCacheBytes),
+		blockCache: pebble.NewCache(indexdb.BlockCacheBytes),
 		fileValues: fileValueTable{values: map[string]*fileValue{}},
 	}
 	store.SetMaxStallDuration(options.MaxStallDuration)

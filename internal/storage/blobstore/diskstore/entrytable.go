@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/idmap"
 )
 
@@ -9,16 +10,16 @@ import (
 const inlineRecordCount = 2
 
 // inlineRecords holds the first records of an entry. An unused element has the segment number 0.
-type inlineRecords [inlineRecordCount]location
+type inlineRecords [inlineRecordCount]indexdb.Location
 
 // entryTable holds index entries in 85 to 171 bytes each, which the garbage collector need not scan.
 type entryTable struct {
 	inline   idmap.Map[inlineRecords]
-	overflow idmap.Map[locations] // the records after the inline ones
+	overflow idmap.Map[indexdb.Locations] // the records after the inline ones
 }
 
 // appendEntry appends the records of a video to destination.
-func (table *entryTable) appendEntry(destination locations, id *videoid.ID) (entry locations, isFound bool) {
+func (table *entryTable) appendEntry(destination indexdb.Locations, id *videoid.ID) (entry indexdb.Locations, isFound bool) {
 	records := table.inline.Find(id)
 	if records == nil {
 		return destination, false
@@ -36,7 +37,7 @@ func (table *entryTable) appendEntry(destination locations, id *videoid.ID) (ent
 }
 
 // setEntry retains entry only if it is longer than inlineRecordCount.
-func (table *entryTable) setEntry(id *videoid.ID, entry locations) {
+func (table *entryTable) setEntry(id *videoid.ID, entry indexdb.Locations) {
 	var records inlineRecords
 	if copy(records[:], entry) < len(entry) {
 		table.overflow.Set(id, entry[inlineRecordCount:])

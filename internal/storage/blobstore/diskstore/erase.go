@@ -71,7 +71,7 @@ func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (
 		_ = volume.markFiles(volumedir.IdentityFileName) // Only findLostBlobs needs this mark, so its failure must not keep the space.
 	}
 	for _, dead := range blobs {
-		err = errors.Join(err, volume.files.removeFile(volumedir.FileName{Number: dead.blob, IsBlob: true}))
+		err = errors.Join(err, volume.files.removeFile(volumedir.FileName{Number: dead.Blob, IsBlob: true}))
 	}
 	if err == nil {
 		volume.index.forgetDeadBlobs(len(blobs))
@@ -164,7 +164,7 @@ func (volume *volume) eraseSegment(erasure *segmentErasure) error {
 		}
 	}
 	for _, dead := range snapshot.deadRecords {
-		ranges = append(ranges, getPayloadRange(dead.Position, dead.getSegmentBytes()))
+		ranges = append(ranges, getPayloadRange(dead.Position, dead.GetSegmentBytes()))
 	}
 	return volume.updateSegmentFile(number, func(file vfs.File) error {
 		if err := volume.markBeforeErasure(number); err != nil {
@@ -195,7 +195,7 @@ func (volume *volume) findDeadRanges(file *sharedFile, number uint32, usage segm
 		}
 		end = min(int64(at.Offset)+record.GetRecordBytes(), usage.SizeBytes)
 		entry, err := volume.index.appendEntry(nil, &record.ID)
-		liveRecordBytes := entry.findLiveBytes(at)
+		liveRecordBytes := entry.FindLiveBytes(at)
 		liveBytes += liveRecordBytes
 		// The payload after a tombstone in place is dead.
 		if payload := getPayloadRange(at, end-int64(at.Offset)); liveRecordBytes <= logformat.HeaderBytes && payload.start < payload.end {
@@ -241,7 +241,7 @@ func (store *DiskStore) HasBytes(id videoid.ID) (bool, error) {
 			continue
 		}
 		hasDeadRecord, unscannedCount := volume.index.findDeadRecord(id.GetHash())
-		if hasDeadRecord || entry.hasKind(blobstore.KindReplica) || entry.hasKind(blobstore.KindFragment) {
+		if hasDeadRecord || entry.HasKind(blobstore.KindReplica) || entry.HasKind(blobstore.KindFragment) {
 			return true, nil
 		}
 		if unscannedCount > 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -22,11 +23,8 @@ import (
 // The mark is the file's sticky bit, which needs no space and has no other meaning. The identity file is marked too,
 // so that a start of any other volume need not read the inode of every segment.
 
-// Release 0.4.0 creates rollbackMarkerName beside the marks. It is hidden from Pebble, and removed with them.
-const (
-	rollbackMarkerName = "marker.unlogged-drops"
-	rollbackMarkerPath = indexDirectoryName + "/" + rollbackMarkerName
-)
+// Release 0.4.0 creates RollbackMarkerName beside the marks. It is hidden from Pebble, and removed with them.
+const rollbackMarkerPath = indexdb.DirectoryName + "/" + indexdb.RollbackMarkerName
 
 // erasureMarks tracks the marked files of a volume. Reclamation and the leader of the log set marks. Only reclamation clears
 // them, while it excludes the leader.
@@ -188,12 +186,12 @@ func (replayer *replayer) dropErasedRecords(number uint32, voidRanges map[uint32
 		if record.Action != logformat.ActionPut || record.GetInlineBytes() == 0 {
 			return nil
 		}
-		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
+		_, payload := volume.locatePayload(&record.ID, indexdb.Locations{}.ApplyRecord(record, at)[0])
 		if err := payload.VerifyBlocks(records, volume.buffers, volume.getMaxReadBytes()); !errors.Is(err, blobstore.ErrCorrupt) {
 			return err
 		}
 		entry, err := volume.index.appendEntry(nil, &record.ID)
-		if indexed, isFound := entry.findRecord(record.Kind, record.Fragment); isFound && indexed.Position == at {
+		if indexed, isFound := entry.FindRecord(record.Kind, record.Fragment); isFound && indexed.Position == at {
 			volume.index.applyOperations([]*operation{{Header: logformat.NewDropHeader(record.Key, at), entry: &entry}})
 		}
 		return err

@@ -14,7 +14,7 @@ func (store *DiskStore) Evict(keys []blobstore.Key) error {
 	return store.mutateVideos(ids, func(mutation *mutation) error {
 		for index, key := range keys {
 			for volumeIndex, entry := range mutation.videos[index].entries {
-				if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
+				if record, isFound := entry.FindRecord(key.Kind, key.Fragment); isFound {
 					mutation.queueDrop(mutation.videos[index], volumeIndex, record)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -72,7 +73,7 @@ func WithResidentLimit(entryCount int) func(*Options) {
 }
 
 // EvictIndexBlocks empties the block cache.
-func (store *DiskStore) EvictIndexBlocks() { store.blockCache.Reserve(blockCacheBytes)() }
+func (store *DiskStore) EvictIndexBlocks() { store.blockCache.Reserve(indexdb.BlockCacheBytes)() }
 
 // AreReadsStalled reports whether a volume refuses reads.
 func (store *DiskStore) AreReadsStalled() bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -31,7 +32,7 @@ func (store *DiskStore) startVolume(volume *volume) {
 		volume.maintenance.start(func() { store.runMaintenance(volume) })
 	} else if volume.lock != nil { // It failed after it was opened.
 		store.startHandlerOnce(volume)
-	} else if cause, volumeIndex := volume.checkHealthy(), slices.Index(store.volumes.Load().volumes, volume); isTransient(cause) || errors.Is(cause, blobstore.ErrUnformatted) {
+	} else if cause, volumeIndex := volume.checkHealthy(), slices.Index(store.volumes.Load().volumes, volume); indexdb.IsTransient(cause) || errors.Is(cause, blobstore.ErrUnformatted) {
 		store.failureHandlers.Go(func() { store.recoverVolume(volumeIndex, volume) })
 	} else if !errors.Is(cause, blobstore.ErrOpening) {
 		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })
@@ -53,23 +54,19 @@ func (store *DiskStore) handleFailure(volume *volume) {
 	store.recoverVolume(slices.Index(store.volumes.Load().volumes, volume), volume)
 }
 
-func isTransient(failure error) bool {
-	return volumedir.IsShortage(failure) || errors.Is(failure, errIndexShortage) || errors.Is(failure, blobstore.ErrStalled)
-}
-
 // recoverVolume closes a failed volume, and opens it again if its failure need not be permanent.
 func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 	closeErr := volume.close() // On a stalled disk this returns once the disk answers.
 	switch cause := volume.checkHealthy(); {
 	case store.isClosed.Load():
-	case errors.Is(cause, errIndexShortage) && store.abandonedIndexCount.Add(1) > maxAbandonedIndexCount:
-	case isTransient(cause): // The closed handle keeps a stopped Pebble from the directory.
+	case errors.Is(cause, indexdb.ErrIndexShortage) && store.abandonedIndexCount.Add(1) > maxAbandonedIndexCount:
+	case indexdb.IsTransient(cause): // The closed handle keeps a stopped Pebble from the directory.
 		store.failureHandlers.Go(func() {
 			if store.sleepUnlessClosed(idleDelay) {
 				store.joinVolume(store.startOpening(volumeIndex, nil))
 			}
 		})
-	case errors.Is(closeErr, errIndexFatal):
+	case errors.Is(closeErr, indexdb.ErrIndexFatal):
 		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })
 	case errors.Is(cause, blobstore.ErrUnformatted):
 		store.failureHandlers.Go(func() { store.joinAfterMount(volumeIndex) })
@@ -81,7 +78,7 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 		})
 	case errors.Is(cause, errStallTimeout):
 		store.joinVolume(store.startOpening(volumeIndex, nil))
-	case errors.Is(cause, errIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:
+	case errors.Is(cause, indexdb.ErrIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:
 		store.joinVolume(store.startOpening(volumeIndex, cause))
 	default:
 		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -78,7 +79,7 @@ func isTombstoneWrite(op *operation) bool {
 
 // freesPage reports a tombstone whose video has a record on the volume that frees a page without any relocation.
 func freesPage(op *operation) bool {
-	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old location) bool { return old.blob != 0 || old.payloadBytes >= 2*volumedir.PageBytes })
+	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old indexdb.Location) bool { return old.Blob != 0 || old.PayloadBytes >= 2*volumedir.PageBytes })
 }
 
 func makesGarbage(op *operation) bool { return isTombstoneWrite(op) && len(*op.entry) > 0 }
@@ -196,11 +197,11 @@ func (volume *volume) checkCheckpointSpace(copiedBytes int64) (canMerge bool, er
 	if mergeErr == nil {
 		return true, nil
 	}
-	storedBytes, err := volume.index.database.measureTables()
+	storedBytes, err := volume.index.database.MeasureTables()
 	if err != nil {
 		return false, err
 	}
-	if storedBytes+tableBytes > liveBytes*5/4+minCheckpointFreeBytes {
+	if storedBytes+tableBytes > liveBytes*5/4+indexdb.MinCheckpointFreeBytes {
 		return false, fmt.Errorf("%w: %s", errNoMergeSpace, mergeErr.Error()) // Its ENOSPC would release the ballast.
 	}
 	return false, volume.CheckAvailableBytes(requiredBytes)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
@@ -30,7 +31,7 @@ type index struct {
 	entries       entryTable
 	residentLimit int
 	needsLocators bool // a group may lack its locatorTable
-	database      *database
+	database      *indexdb.Database
 
 	version             uint64
 	checkpointVersion   uint64
@@ -87,10 +88,10 @@ type groupState struct {
 
 type change struct {
 	id              videoid.ID
-	previous, entry locations
+	previous, entry indexdb.Locations
 }
 
-func newIndex(database *database, residentLimit int) *index {
+func newIndex(database *indexdb.Database, residentLimit int) *index {
 	return &index{
 		database: database, version: 1, residentLimit: residentLimit,
 		groups: map[uint32]*groupState{}, segments: map[uint32]*segmentState{},
@@ -119,7 +120,7 @@ func (group *groupState) isEmpty() bool {
 
 type videoEntry struct {
 	id    videoid.ID
-	entry locations
+	entry indexdb.Locations
 }
 
 func compareIDs(a, b *videoid.ID) int {
@@ -144,7 +145,7 @@ func (index *index) listEntries(group uint32, after, before videoid.ID, limit in
 	}
 	lower, upper := append(encodeVideoKey(prefixEntry, &after), 0), encodeVideoKey(prefixEntry, &before)
 	// Each change can hide one stored entry.
-	err := index.database.scanRange(lower, upper, limit+len(changes), func(key, value []byte) error {
+	err := index.database.ScanRange(lower, upper, limit+len(changes), func(key, value []byte) error {
 		id := videoid.ID(key[1:])
 		for len(changes) > 0 && compareIDs(&changes[0].id, &id) < 0 {
 			takeChange()
@@ -156,7 +157,7 @@ func (index *index) listEntries(group uint32, after, before videoid.ID, limit in
 		if len(entries) == cap(entries) {
 			entries = slices.Grow(entries, len(entries)) // append grows a long slice by only a quarter.
 		}
-		entry, err := locations(nil).appendDecoded(value)
+		entry, err := indexdb.Locations(nil).AppendDecoded(value)
 		entries = append(entries, videoEntry{id, entry})
 		return err
 	})
@@ -312,4 +313,33 @@ func (index *index) setSuspect(id *videoid.ID, isSuspect bool) {
 	} else {
 		delete(index.suspects, *id)
 	}
+}
+
+// BeginSweep is indexdb.Database.BeginSweep for each healthy volume.
+func (set *volumeSet) beginSweep() (endSweep func()) {
+	var endFunctions []func()
+	for _, volume := range set.listHealthy() {
+		endFunctions = append(endFunctions, volume.index.database.BeginSweep())
+	}
+	return func() {
+		for _, end := range endFunctions {
+			end()
+		}
+	}
+}
+
+func sortUniqueIDs(ids []videoid.ID) []videoid.ID {
+	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
+	return slices.Compact(ids)
+}
+
+// loadEntries looks ids up in ascending order. It reorders them.
+func (index *index) loadEntries(ids []videoid.ID) (entries map[videoid.ID]indexdb.Locations, err error) {
+	entries = map[videoid.ID]indexdb.Locations{}
+	for _, id := range sortUniqueIDs(ids) {
+		if entries[id], err = index.appendEntry(nil, &id); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
@@ -14,7 +15,7 @@ const minPunchBytes = 64 << 10
 
 // deadRecord is a record that has left the index, and whose payload is still on disk.
 type deadRecord struct {
-	location
+	indexdb.Location
 	videoHash uint64
 }
 
@@ -24,15 +25,15 @@ func (segment *segmentState) needsScan() bool {
 	return segment.getUnerasedBytes() != segment.deadRecordBytes
 }
 
-func (index *index) queueGarbage(id *videoid.ID, record location, updated locations) {
-	dead, recordBytes := deadRecord{record, id.GetHash()}, record.getSegmentBytes()
+func (index *index) queueGarbage(id *videoid.ID, record indexdb.Location, updated indexdb.Locations) {
+	dead, recordBytes := deadRecord{record, id.GetHash()}, record.GetSegmentBytes()
 	index.garbageSegments[dead.Segment] = struct{}{}
 	// Compaction moves a link record and keeps its blob.
-	if replica, _ := updated.findRecord(blobstore.KindReplica, 0); dead.blob != 0 && dead.blob != replica.blob {
+	if replica, _ := updated.FindRecord(blobstore.KindReplica, 0); dead.Blob != 0 && dead.Blob != replica.Blob {
 		index.deadBlobs = append(index.deadBlobs, dead)
 	}
 	segment := index.segments[dead.Segment]
-	deadBytes := recordBytes - updated.findLiveBytes(record.Position) // A tombstone in place keeps the header.
+	deadBytes := recordBytes - updated.FindLiveBytes(record.Position) // A tombstone in place keeps the header.
 	if recordBytes == logformat.HeaderBytes {
 		segment.ErasedBytes += deadBytes
 		return

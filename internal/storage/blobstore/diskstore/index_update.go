@@ -5,6 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
@@ -35,7 +36,7 @@ func (index *index) applyOverwrites(operations []*operation) {
 func (index *index) applyToEntry(op *operation) {
 	index.tailRecordCount++
 	op.previous = *op.entry
-	*op.entry = op.previous.applyRecord(&op.Header, op.at)
+	*op.entry = op.previous.ApplyRecord(&op.Header, op.at)
 	index.replaceEntry(&op.ID, op.previous, *op.entry)
 }
 
@@ -58,7 +59,7 @@ func (index *index) advanceLogEnd(record *logformat.Header, at logformat.Positio
 	})
 }
 
-func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
+func (index *index) replaceEntry(id *videoid.ID, old, updated indexdb.Locations) {
 	for _, record := range old {
 		if !slices.Contains(updated, record) {
 			index.accountRecord(record, -1)
@@ -70,12 +71,12 @@ func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
 			index.accountRecord(record, +1)
 		}
 	}
-	if replica, hasReplica := updated.findRecord(blobstore.KindReplica, 0); hasReplica {
-		index.replicas[*id] = replica.blob
-	} else if removed, hadReplica := old.findRecord(blobstore.KindReplica, 0); hadReplica {
+	if replica, hasReplica := updated.FindRecord(blobstore.KindReplica, 0); hasReplica {
+		index.replicas[*id] = replica.Blob
+	} else if removed, hadReplica := old.FindRecord(blobstore.KindReplica, 0); hadReplica {
 		delete(index.replicas, *id)
 		if id.GetMediaType() == videoid.MediaTypeS3Journal {
-			index.journalGrant.addBytes(-removed.getSegmentBytes() - removed.getBlobBytes())
+			index.journalGrant.addBytes(-removed.GetSegmentBytes() - removed.GetBlobBytes())
 		}
 	}
 	group := index.getOrAddGroup(id.GetGroup())
@@ -94,7 +95,7 @@ func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
 }
 
 // storeEntry updates the table of entries, and ends its residence once that is too large.
-func (index *index) storeEntry(id *videoid.ID, entry locations) {
+func (index *index) storeEntry(id *videoid.ID, entry indexdb.Locations) {
 	if index.isResident && len(entry) == 0 {
 		index.entries.deleteEntry(id)
 		return
@@ -123,10 +124,10 @@ func (index *index) getOrAddGroup(number uint32) *groupState {
 	return index.groups[number]
 }
 
-func (group *groupState) updateDigests(id *videoid.ID, old, updated locations) {
+func (group *groupState) updateDigests(id *videoid.ID, old, updated indexdb.Locations) {
 	for kind := range blobstore.Kind(blobstore.KindCount) {
-		hasKind := updated.hasKind(kind)
-		if hasKind == old.hasKind(kind) {
+		hasKind := updated.HasKind(kind)
+		if hasKind == old.HasKind(kind) {
 			continue
 		}
 		if group.digests[kind] == nil {
@@ -141,9 +142,9 @@ func (group *groupState) updateDigests(id *videoid.ID, old, updated locations) {
 }
 
 // accountRecord adds a record to the totals (sign=+1) or subtracts it (sign=-1).
-func (index *index) accountRecord(record location, sign int64) {
-	index.summary.RecordCounts[record.kind] += sign
-	index.summary.PayloadBytes[record.kind] += sign * int64(record.payloadBytes)
-	index.summary.BlobBytes += sign * record.getBlobBytes()
-	index.updateSegmentLocked(record.Segment, func(segment *segmentState) { segment.LiveBytes += sign * record.getSegmentBytes() })
+func (index *index) accountRecord(record indexdb.Location, sign int64) {
+	index.summary.RecordCounts[record.Kind] += sign
+	index.summary.PayloadBytes[record.Kind] += sign * int64(record.PayloadBytes)
+	index.summary.BlobBytes += sign * record.GetBlobBytes()
+	index.updateSegmentLocked(record.Segment, func(segment *segmentState) { segment.LiveBytes += sign * record.GetSegmentBytes() })
 }

@@ -38,7 +38,7 @@ func (batch *putBatch) findOverwriteTarget(video *videoState) (target recordCopy
 			continue
 		}
 		for _, record := range entry {
-			if record.kind != blobstore.KindTombstone && (!isFound || record.getSegmentBytes() < target.getSegmentBytes()) {
+			if record.Kind != blobstore.KindTombstone && (!isFound || record.GetSegmentBytes() < target.GetSegmentBytes()) {
 				target, isFound = recordCopy{record, volumeIndex}, true
 			}
 		}
@@ -52,7 +52,7 @@ func (batch *putBatch) planOverwrite(video *videoState, record *blobstore.Record
 	if !isFound {
 		return batch.errs[recordIndex]
 	}
-	replaced := target.getHeader(video.id)
+	replaced := target.GetHeader(video.id)
 	queued := batch.queueRecord(video, target.volumeIndex, logformat.Header{Key: record.Key, Action: logformat.ActionPut, IsInPlace: true, Length: replaced.GetInlineBytes()})
 	queued.at = target.Position
 	batch.addPlan(queued, recordIndex)
@@ -139,7 +139,7 @@ func (volume *volume) overwriteHeaders(number uint32, tombstones []scannedRecord
 func (replayer *replayer) recoverTombstoneInPlace(record *logformat.Header, at logformat.Position) error {
 	volume := replayer.volume
 	entry, err := volume.index.appendEntry(nil, &record.ID)
-	if err != nil || entry.hasKind(blobstore.KindTombstone) || entry.findLiveBytes(at) == 0 {
+	if err != nil || entry.HasKind(blobstore.KindTombstone) || entry.FindLiveBytes(at) == 0 {
 		return err
 	}
 	volume.index.applyOverwrites([]*operation{{Header: *record, entry: &entry, at: at}})

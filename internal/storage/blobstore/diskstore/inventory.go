@@ -50,7 +50,7 @@ func (store *DiskStore) listRange(group uint32, after, before videoid.ID, limit 
 		if index == 0 || listed[index].id != listed[index-1].id {
 			entries = append(entries, blobstore.Entry{ID: listed[index].id})
 		}
-		listed[index].entry.addFlags(&entries[len(entries)-1])
+		listed[index].entry.AddFlags(&entries[len(entries)-1])
 	}
 	return entries[:min(limit, len(entries))], nil
 }
@@ -107,7 +107,7 @@ func (store *DiskStore) ListReplicas() (entries []blobstore.Entry, isComplete bo
 		entry := blobstore.Entry{ID: id, HasReplica: true}
 		for _, volume := range healthy {
 			records, isKnown := volume.index.appendEntryFromMemory(buffer[:0], &id, 0)
-			entry.IsCommitted, isComplete = entry.IsCommitted || records.hasKind(blobstore.KindCommitMarker), isComplete && isKnown
+			entry.IsCommitted, isComplete = entry.IsCommitted || records.HasKind(blobstore.KindCommitMarker), isComplete && isKnown
 		}
 		entries = append(entries, entry)
 	}

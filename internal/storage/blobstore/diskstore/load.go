@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -28,9 +29,9 @@ func (store *DiskStore) LoadRanges(ranges []blobstore.Range) {
 	rangesByVolume := map[*volume][]segmentRange{}
 	for index := range ranges {
 		request := &ranges[index]
-		addRange := func(volume *volume, record location) error {
-			length, err := blobstore.ResolveRange(int64(record.payloadBytes), request.Offset, request.Length)
-			if err == nil && length > 0 && record.blob == 0 && volume.diskQueue.HasSeekLatency() {
+		addRange := func(volume *volume, record indexdb.Location) error {
+			length, err := blobstore.ResolveRange(int64(record.PayloadBytes), request.Offset, request.Length)
+			if err == nil && length > 0 && record.Blob == 0 && volume.diskQueue.HasSeekLatency() {
 				_, payload := volume.locatePayload(&request.ID, record)
 				rangesByVolume[volume] = append(rangesByVolume[volume], segmentRange{record.Segment, getReadAheadRange(payload, request.Offset, length)})
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
@@ -103,7 +104,7 @@ func setMembership[Element any](set []Element, element Element, isMember bool, c
 }
 
 // replaceEntry is idempotent.
-func (table *locatorTable) replaceEntry(id *videoid.ID, old, updated locations) {
+func (table *locatorTable) replaceEntry(id *videoid.ID, old, updated indexdb.Locations) {
 	for _, record := range old {
 		if !slices.Contains(updated, record) {
 			table.setRecord(id, record, false)
@@ -114,17 +115,17 @@ func (table *locatorTable) replaceEntry(id *videoid.ID, old, updated locations) 
 	}
 }
 
-func (table *locatorTable) setRecord(id *videoid.ID, record location, isMember bool) {
+func (table *locatorTable) setRecord(id *videoid.ID, record indexdb.Location, isMember bool) {
 	bucket := &table.buckets[id.GetBucket()]
-	if isUnlocatedKind(record.kind) {
-		bucket.tags = setMembership(bucket.tags, table.getExactTag(id)|uint64(record.kind), isMember, cmp.Compare)
+	if isUnlocatedKind(record.Kind) {
+		bucket.tags = setMembership(bucket.tags, table.getExactTag(id)|uint64(record.Kind), isMember, cmp.Compare)
 	} else {
 		bucket.locators = setMembership(bucket.locators, newLocator(id, record), isMember, compareLocators)
 	}
 }
 
-func newLocator(id *videoid.ID, record location) locator {
-	return locator{getLocatorTag(id) | uint32(record.kind), record.Position, record.payloadBytes}
+func newLocator(id *videoid.ID, record indexdb.Location) locator {
+	return locator{getLocatorTag(id) | uint32(record.Kind), record.Position, record.PayloadBytes}
 }
 
 // findKinds returns every kind of record that the video has, and rarely one more that has a locator.
@@ -169,28 +170,28 @@ func (table *locatorTable) appendPrefixes(prefixes []videoid.Prefix, bucket int,
 }
 
 // findLocator returns the probable location of key, assuming that the record has profile.
-func (index *index) findLocator(key *blobstore.Key, profile uint32) (record location, isFound bool) {
+func (index *index) findLocator(key *blobstore.Key, profile uint32) (record indexdb.Location, isFound bool) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
 	return index.findLocatorLocked(key, profile)
 }
 
-func (index *index) findLocatorLocked(key *blobstore.Key, profile uint32) (record location, isFound bool) {
+func (index *index) findLocatorLocked(key *blobstore.Key, profile uint32) (record indexdb.Location, isFound bool) {
 	if index.isResident {
-		return location{}, false
+		return indexdb.Location{}, false
 	}
 	group := index.groups[key.ID.GetGroup()]
 	if group == nil || group.locators == nil {
-		return location{}, false
+		return indexdb.Location{}, false
 	}
 	bucket := &group.locators.buckets[key.ID.GetBucket()]
 	tag := getLocatorTag(&key.ID) | uint32(key.Kind)
 	locatorIndex := bucket.findFirstLocator(tag)
 	if locatorIndex == len(bucket.locators) || bucket.locators[locatorIndex].tag != tag {
-		return location{}, false
+		return indexdb.Location{}, false
 	}
 	found := bucket.locators[locatorIndex]
-	return location{Position: found.Position, payloadBytes: found.payloadBytes, profile: profile, kind: key.Kind, fragment: key.Fragment}, true
+	return indexdb.Location{Position: found.Position, PayloadBytes: found.payloadBytes, Profile: profile, Kind: key.Kind, Fragment: key.Fragment}, true
 }
 
 // listGroupsWithoutLocators returns the groups for which loadLocators is due.
@@ -209,7 +210,7 @@ func (index *index) listGroupsWithoutLocators() (numbers []uint32) {
 
 // readLocators returns the table of a group's stored entries, and passes each of them to visit.
 // visit may retain only an entry of over inlineRecordCount records.
-func (index *index) readLocators(number uint32, visit func(id *videoid.ID, entry locations)) (*locatorTable, error) {
+func (index *index) readLocators(number uint32, visit func(id *videoid.ID, entry indexdb.Locations)) (*locatorTable, error) {
 	table := newLocatorTable()
 	var pending locatorBucket
 	pendingIndex := 0
@@ -224,16 +225,16 @@ func (index *index) readLocators(number uint32, visit func(id *videoid.ID, entry
 	start, end := videoid.GetBucketStart(number, 0), getBucketEnd(number, blobstore.BucketCount-1)
 	lower, upper := encodeVideoKey(prefixEntry, &start), encodeVideoKey(prefixEntry, &end)
 	var buffer inlineRecords
-	err := index.database.scanRange(lower, upper, maxListCount, func(key, value []byte) error {
+	err := index.database.ScanRange(lower, upper, maxListCount, func(key, value []byte) error {
 		id := (*videoid.ID)(key[1:])
 		if id.GetBucket() != pendingIndex {
 			finishBucket()
 			pendingIndex = id.GetBucket()
 		}
-		entry, err := locations(buffer[:0]).appendDecoded(value)
+		entry, err := indexdb.Locations(buffer[:0]).AppendDecoded(value)
 		for _, record := range entry {
-			if isUnlocatedKind(record.kind) {
-				pending.tags = append(pending.tags, table.getExactTag(id)|uint64(record.kind))
+			if isUnlocatedKind(record.Kind) {
+				pending.tags = append(pending.tags, table.getExactTag(id)|uint64(record.Kind))
 			} else {
 				pending.locators = append(pending.locators, newLocator(id, record))
 			}
@@ -247,7 +248,7 @@ func (index *index) readLocators(number uint32, visit func(id *videoid.ID, entry
 
 // loadLocators builds the table of one group. No checkpoint may be written meanwhile.
 func (index *index) loadLocators(number uint32) error {
-	table, err := index.readLocators(number, func(*videoid.ID, locations) {})
+	table, err := index.readLocators(number, func(*videoid.ID, indexdb.Locations) {})
 	if err != nil {
 		return err
 	}

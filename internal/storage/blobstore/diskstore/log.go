@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -25,7 +26,7 @@ const maxWriteBytes = 1 << 20
 type operation struct {
 	logformat.Header
 	payload logformat.PayloadParts
-	entry   *locations // the video's entry on the volume; the commit updates it
+	entry   *indexdb.Locations // the video's entry on the volume; the commit updates it
 	// isRelocation marks a move whose source is freed at once, so it may take the last free space.
 	isRelocation bool
 	// isForced marks a drop that takes effect even if it cannot be logged.
@@ -33,7 +34,7 @@ type operation struct {
 
 	// Results.
 	at       logformat.Position // set by the submitter for a tombstone in place
-	previous locations
+	previous indexdb.Locations
 	err      error
 }
 

@@ -6,24 +6,25 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 )
 
 // appendEntry appends the records of a video to destination. It does not check for a stall.
-func (index *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+func (index *index) appendEntry(destination indexdb.Locations, id *videoid.ID) (indexdb.Locations, error) {
 	if entry, isKnown := index.appendEntryFromMemory(destination, id, allKinds); isKnown {
 		return entry, nil
 	}
-	return index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+	return index.database.AppendLocations(destination, encodeVideoKey(prefixEntry, id))
 }
 
 // appendEntryFromMemory is volume.appendPartialEntry, but reports false if only the database has the entry.
-func (index *index) appendEntryFromMemory(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, bool) {
+func (index *index) appendEntryFromMemory(destination indexdb.Locations, id *videoid.ID, locatedKinds kindSet) (indexdb.Locations, bool) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
 	return index.appendEntryLocked(destination, id, locatedKinds)
 }
 
-func (index *index) appendEntryLocked(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, bool) {
+func (index *index) appendEntryLocked(destination indexdb.Locations, id *videoid.ID, locatedKinds kindSet) (indexdb.Locations, bool) {
 	if entry, isFound := index.entries.appendEntry(destination, id); isFound || index.isResident {
 		return entry, true
 	}
@@ -40,20 +41,20 @@ func (index *index) appendEntryLocked(destination locations, id *videoid.ID, loc
 	}
 	for kind := range blobstore.Kind(blobstore.KindCount) {
 		if kinds.has(kind) && isUnlocatedKind(kind) {
-			destination = append(destination, location{kind: kind})
+			destination = append(destination, indexdb.Location{Kind: kind})
 		}
 	}
 	return destination, true
 }
 
 // appendEntry appends the records of a video to destination. A failed volume has none.
-func (volume *volume) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+func (volume *volume) appendEntry(destination indexdb.Locations, id *videoid.ID) (indexdb.Locations, error) {
 	return volume.appendPartialEntry(destination, id, allKinds)
 }
 
 // appendPartialEntry reads the database only for a video with a record of one of locatedKinds.
 // Otherwise it may append only the records of unlocated kinds, and those without their locations.
-func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, error) {
+func (volume *volume) appendPartialEntry(destination indexdb.Locations, id *videoid.ID, locatedKinds kindSet) (indexdb.Locations, error) {
 	if !volume.isHealthy() {
 		return destination, nil
 	}
@@ -61,7 +62,7 @@ func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, 
 		return entry, nil
 	}
 	key := encodeVideoKey(prefixEntry, id)
-	stored, err := readDatabase(volume, func() ([]location, error) { return volume.index.database.appendLocations(nil, key) })
+	stored, err := readDatabase(volume, func() ([]indexdb.Location, error) { return volume.index.database.AppendLocations(nil, key) })
 	return append(destination, stored...), err
 }
 
@@ -78,31 +79,31 @@ func readDatabase[Element any](volume *volume, read func() ([]Element, error)) (
 	return result, nil
 }
 
-// findRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
+// FindRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
 // that it finds rules out a tombstone on a volume that has not.
-func (store *DiskStore) findRecord(key *blobstore.Key) (*volume, location, error) {
+func (store *DiskStore) findRecord(key *blobstore.Key) (*volume, indexdb.Location, error) {
 	set, err := store.getVolumes()
 	if err != nil {
-		return nil, location{}, err
+		return nil, indexdb.Location{}, err
 	}
 	var buffer inlineRecords
 	for rank := range set.volumes {
 		volume := set.volumes[set.getVolumeIndex(&key.ID, key.Kind, rank)]
 		entry, lookupErr := volume.appendPartialEntry(buffer[:0], &key.ID, 1<<key.Kind)
-		if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
+		if record, isFound := entry.FindRecord(key.Kind, key.Fragment); isFound {
 			return volume, record, nil
 		}
-		if entry.hasKind(blobstore.KindTombstone) {
-			return nil, location{}, blobstore.ErrDeleted
+		if entry.HasKind(blobstore.KindTombstone) {
+			return nil, indexdb.Location{}, blobstore.ErrDeleted
 		}
 		err = cmp.Or(err, lookupErr)
 	}
-	return nil, location{}, cmp.Or(err, blobstore.ErrNotFound)
+	return nil, indexdb.Location{}, cmp.Or(err, blobstore.ErrNotFound)
 }
 
 // withLocator runs read on the probable location of key, which takes no disk read to find. read must
 // verify a checksum. If isDone is false, the result says nothing about the record.
-func (store *DiskStore) withLocator(key *blobstore.Key, profile uint32, read func(*volume, location) error) (isDone bool, err error) {
+func (store *DiskStore) withLocator(key *blobstore.Key, profile uint32, read func(*volume, indexdb.Location) error) (isDone bool, err error) {
 	set, err := store.getVolumes()
 	if err != nil || isUnlocatedKind(key.Kind) {
 		return false, err
@@ -158,7 +159,7 @@ func (volumes volumeList) getPartialEntry(id *videoid.ID, locatedKinds kindSet) 
 		if err != nil {
 			return blobstore.Entry{ID: *id}, err
 		}
-		entry.addFlags(&result)
+		entry.AddFlags(&result)
 	}
 	return result, nil
 }

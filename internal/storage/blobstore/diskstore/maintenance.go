@@ -102,7 +102,7 @@ func (volume *volume) scheduleMaintenance() {
 		volume.maintenance.requestRun(0)
 	case usage.hasGarbage || usage.needsLocators || !volume.space.ballast.hasSize(volume.getBallastBytes(&usage)):
 		volume.maintenance.requestRun(reclaimDelay)
-	case volume.index.database.hasNewTables.Load():
+	case volume.index.database.HasNewTables.Load():
 		volume.maintenance.requestRun(idleDelay)
 	case usage.tailRecordCount > 0:
 		volume.maintenance.requestRun(time.Duration(volume.maintenance.tailDelay.Load()))
@@ -158,7 +158,7 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	}
 	if err == nil && isIdle {
 		volume.checkpointMutex.Lock()
-		err = volume.handleError(volume.index.database.compactGarbage(isShortOfSpace))
+		err = volume.handleError(volume.index.database.CompactGarbage(isShortOfSpace))
 		volume.checkpointMutex.Unlock()
 	}
 	switch {

@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 )
 
@@ -25,8 +26,8 @@ type mutation struct {
 
 type videoState struct {
 	id       videoid.ID
-	entries  []locations // per volume
-	sameHash *videoState // the next video of the mutation with the same ID.GetHash
+	entries  []indexdb.Locations // per volume
+	sameHash *videoState         // the next video of the mutation with the same ID.GetHash
 	// err is set if the video is not locked, or a volume did not answer. Nothing may be written for it then.
 	err      error
 	lastPlan int // of a putBatch: position in planned, plus one
@@ -98,7 +99,7 @@ func (store *DiskStore) mutateAvailableVideos(ids []videoid.ID, action func(*mut
 
 func (mutation *mutation) loadEntries(ids []videoid.ID, lockErrs map[uint64]error) {
 	volumeCount := len(mutation.volumes)
-	states, entries := make([]videoState, len(ids)), make([]locations, len(ids)*volumeCount)
+	states, entries := make([]videoState, len(ids)), make([]indexdb.Locations, len(ids)*volumeCount)
 	statesByHash := make(map[uint64]*videoState, len(ids))
 	mutation.videos = make([]*videoState, len(ids))
 	for index := range ids {
@@ -122,7 +123,7 @@ func (mutation *mutation) loadEntries(ids []videoid.ID, lockErrs map[uint64]erro
 
 // findKind returns the index of the volume that holds the video's records of a kind, or -1.
 func (video *videoState) findKind(kind blobstore.Kind) int {
-	return slices.IndexFunc(video.entries, func(entry locations) bool { return entry.hasKind(kind) })
+	return slices.IndexFunc(video.entries, func(entry indexdb.Locations) bool { return entry.HasKind(kind) })
 }
 
 func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record logformat.Header) *queuedRecord {
@@ -139,8 +140,8 @@ func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record
 	return queued
 }
 
-func (mutation *mutation) queueDrop(video *videoState, volumeIndex int, record location) {
-	mutation.queueRecord(video, volumeIndex, logformat.NewDropHeader(record.getKey(video.id), record.Position))
+func (mutation *mutation) queueDrop(video *videoState, volumeIndex int, record indexdb.Location) {
+	mutation.queueRecord(video, volumeIndex, logformat.NewDropHeader(record.GetKey(video.id), record.Position))
 }
 
 // commitQueues commits the queued records, on all volumes at once, and returns them with the first error.
@@ -205,7 +206,7 @@ func canSupersedeRemotely(record *logformat.Header) bool {
 
 func (record *queuedRecord) hasRemoteEffect() bool {
 	for volumeIndex, entry := range record.video.entries {
-		if volumeIndex != record.volumeIndex && (record.Kind == blobstore.KindTombstone && len(entry) > 0 || entry.hasKind(record.Kind)) {
+		if volumeIndex != record.volumeIndex && (record.Kind == blobstore.KindTombstone && len(entry) > 0 || entry.HasKind(record.Kind)) {
 			return true
 		}
 	}
@@ -243,7 +244,7 @@ func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
 		for _, old := range entry {
 			// The compaction of a drop voids the header of its target.
 			isOverwritten := volumeIndex == record.volumeIndex && old.Position == record.at
-			if record.Kind == blobstore.KindTombstone && !isOverwritten || (old.kind == record.Kind && old.fragment == record.Fragment) {
+			if record.Kind == blobstore.KindTombstone && !isOverwritten || (old.Kind == record.Kind && old.Fragment == record.Fragment) {
 				mutation.queueDrop(record.video, volumeIndex, old)
 			}
 		}
@@ -252,15 +253,15 @@ func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
 
 // queueCopy queues the live record at source for appending to the volume at targetVolumeIndex. It returns
 // ErrCorrupt if the payload is unreadable. A link record can only move within its volume.
-func (mutation *mutation) queueCopy(video *videoState, sourceVolumeIndex, targetVolumeIndex int, source location) (err error) {
+func (mutation *mutation) queueCopy(video *videoState, sourceVolumeIndex, targetVolumeIndex int, source indexdb.Location) (err error) {
 	var payload []byte
-	if source.blob == 0 {
+	if source.Blob == 0 {
 		var owner *buffer.Buffer
-		payload, owner, err = mutation.volumes[sourceVolumeIndex].readInterruptibly(video.id, source, 0, int64(source.payloadBytes))
+		payload, owner, err = mutation.volumes[sourceVolumeIndex].readInterruptibly(video.id, source, 0, int64(source.PayloadBytes))
 		mutation.copyBuffers = append(mutation.copyBuffers, owner)
 	}
 	if err == nil {
-		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id)).payload.Head = payload
+		mutation.queueRecord(video, targetVolumeIndex, source.GetHeader(video.id)).payload.Head = payload
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -33,7 +34,7 @@ func (store *DiskStore) TryGetReplicaEntry(id videoid.ID) (result blobstore.Entr
 		if !isKnown {
 			return blobstore.Entry{}, false
 		}
-		entry.addFlags(&result)
+		entry.AddFlags(&result)
 	}
 	return result, !store.isClosed.Load()
 }
@@ -47,15 +48,15 @@ func (store *DiskStore) TryReadPayload(key blobstore.Key, profile uint32, destin
 	for rank := range set.volumes {
 		if volume := set.volumes[set.getVolumeIndex(&key.ID, key.Kind, rank)]; volume.isHealthy() {
 			if record, isFound := volume.index.tryFindRecord(&key, profile); isFound {
-				return record.profile == profile && volume.tryReadPayload(&key, record, destination)
+				return record.Profile == profile && volume.tryReadPayload(&key, record, destination)
 			}
 		}
 	}
 	return false
 }
 
-func (volume *volume) tryReadPayload(key *blobstore.Key, record location, destination []byte) (isRead bool) {
-	if volume.checkReadable() != nil || int(record.payloadBytes) != len(destination) {
+func (volume *volume) tryReadPayload(key *blobstore.Key, record indexdb.Location, destination []byte) (isRead bool) {
+	if volume.checkReadable() != nil || int(record.PayloadBytes) != len(destination) {
 		return false
 	}
 	name, payload := volume.locatePayload(&key.ID, record)
@@ -83,9 +84,9 @@ func getBlock(payload []byte, index int) []byte {
 }
 
 // tryFindRecord returns the probable location of key, which a checksum must confirm.
-func (index *index) tryFindRecord(key *blobstore.Key, profile uint32) (record location, isFound bool) {
+func (index *index) tryFindRecord(key *blobstore.Key, profile uint32) (record indexdb.Location, isFound bool) {
 	if !index.mutex.TryRLock() {
-		return location{}, false
+		return indexdb.Location{}, false
 	}
 	defer index.mutex.RUnlock()
 	if record, isFound := index.findLocatorLocked(key, profile); isFound {
@@ -93,7 +94,7 @@ func (index *index) tryFindRecord(key *blobstore.Key, profile uint32) (record lo
 	}
 	var buffer inlineRecords
 	entry, _ := index.entries.appendEntry(buffer[:0], &key.ID)
-	return entry.findRecord(key.Kind, key.Fragment)
+	return entry.FindRecord(key.Kind, key.Fragment)
 }
 
 // tryReadParts holds the mutex instead of a reference, because the release of the last one closes the file.

@@ -183,7 +183,7 @@ func (store *DiskStore) moveFragments(volume *volume, fragments []storedFragment
 		}
 		volumeIndex := slices.Index(mutation.volumes, volume)
 		for index, video := range mutation.videos {
-			record, isFound := video.entries[volumeIndex].findRecord(blobstore.KindFragment, fragments[index].Fragment)
+			record, isFound := video.entries[volumeIndex].FindRecord(blobstore.KindFragment, fragments[index].Fragment)
 			if !isFound {
 				continue
 			}

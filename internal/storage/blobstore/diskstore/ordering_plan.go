@@ -29,9 +29,9 @@ type storedFragment struct {
 func listStoredFragments(entries []videoEntry) (fragments []storedFragment) {
 	for _, video := range entries {
 		for _, record := range video.entry {
-			if start := int64(record.Offset); record.kind == blobstore.KindFragment && record.blob == 0 {
-				stored := segmentRange{record.Segment, byteRange{start, start + record.getSegmentBytes()}}
-				fragments = append(fragments, storedFragment{record.getKey(video.id), stored})
+			if start := int64(record.Offset); record.Kind == blobstore.KindFragment && record.Blob == 0 {
+				stored := segmentRange{record.Segment, byteRange{start, start + record.GetSegmentBytes()}}
+				fragments = append(fragments, storedFragment{record.GetKey(video.id), stored})
 			}
 		}
 	}

@@ -51,10 +51,10 @@ func (store *DiskStore) returnOverflow(target *volume) error {
 // moveReplica copies a replica into a blob file. The source is dropped once the link record is fsynced.
 func (store *DiskStore) moveReplica(id videoid.ID, source, target *volume) (movedBytes int64, err error) {
 	entry, err := source.appendEntry(nil, &id)
-	record, isFound := entry.findRecord(blobstore.KindReplica, 0)
-	payloadBytes := int64(record.payloadBytes)
+	record, isFound := entry.FindRecord(blobstore.KindReplica, 0)
+	payloadBytes := int64(record.PayloadBytes)
 	freeBytes := store.volumes.Load().measureFreeSpace(target).replicaBytes - target.space.pendingBytes.Load()
-	if err != nil || !isFound || record.profile != 0 || logformat.GetStoredBytes(payloadBytes) > freeBytes { // A link record has no profile.
+	if err != nil || !isFound || record.Profile != 0 || logformat.GetStoredBytes(payloadBytes) > freeBytes { // A link record has no profile.
 		return 0, err
 	}
 	blob, err := store.createBlobOn(target)

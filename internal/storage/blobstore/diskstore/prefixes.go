@@ -53,11 +53,11 @@ func (volume *volume) appendPrefixes(prefixes []videoid.Prefix, group uint32, bu
 	for position := range entries {
 		listed := &entries[position]
 		for _, record := range listed.entry {
-			if record.kind == kind {
+			if record.Kind == kind {
 				prefixes = append(prefixes, listed.id.GetPrefix())
 			}
 		}
-		if listed.entry.hasKind(kind) {
+		if listed.entry.HasKind(kind) {
 			digest = blobstore.Digest{Count: digest.Count + 1, Sum: digest.Sum + listed.id.GetHash()}
 		}
 	}
@@ -96,7 +96,7 @@ func (index *index) mergeStoredVideos(group uint32, hasRecord map[videoid.ID]boo
 		starts[position] = encodeVideoKey(prefixEntry, &start)
 	}
 	end := getBucketEnd(group, blobstore.BucketCount-1)
-	err := index.database.scanFromEach(starts, encodeVideoKey(prefixEntry, &end), func(position int, key []byte) bool {
+	err := index.database.ScanFromEach(starts, encodeVideoKey(prefixEntry, &end), func(position int, key []byte) bool {
 		id := videoid.ID(key[1:])
 		if id.GetPrefix() != storedPrefixes[position] {
 			return false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 )
 
 // OrderLogs runs the passes of ordering.go on the capacity volumes until they have no work. Maintenance must be stopped.
@@ -39,7 +40,7 @@ func (store *DiskStore) CountRuns(keys []blobstore.Key) (runCount int) {
 		if err != nil {
 			panic(err)
 		}
-		fragments = append(fragments, listStoredFragments([]videoEntry{{key.ID, locations{record}}})...)
+		fragments = append(fragments, listStoredFragments([]videoEntry{{key.ID, indexdb.Locations{record}}})...)
 	}
 	for ; len(fragments) > 0; runCount++ {
 		length, _ := measureRun(fragments)

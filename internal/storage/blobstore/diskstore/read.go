@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 )
 
 // maxReadAttemptCount bounds the retries of a read whose record keeps being moved or replaced.
@@ -14,11 +15,11 @@ const maxReadAttemptCount = 8
 // ReadRange implements blobstore.Store.
 func (store *DiskStore) ReadRange(request blobstore.Range) (data []byte, owner *buffer.Buffer, err error) {
 	length := request.Length
-	read := func(volume *volume, record location) (err error) {
-		if record.profile != request.Profile {
+	read := func(volume *volume, record indexdb.Location) (err error) {
+		if record.Profile != request.Profile {
 			return blobstore.ErrNotFound
 		}
-		if request.Length, err = blobstore.ResolveRange(int64(record.payloadBytes), request.Offset, length); err == nil {
+		if request.Length, err = blobstore.ResolveRange(int64(record.PayloadBytes), request.Offset, length); err == nil {
 			data, owner, err = volume.readRange(&request, record)
 		}
 		return err
@@ -33,7 +34,7 @@ func (store *DiskStore) ReadRange(request blobstore.Range) (data []byte, owner *
 
 // withRecord runs read on the record of key without its lock. Reclamation may free the bytes
 // meanwhile, so ErrCorrupt is reported only if the index still has that very location.
-func (store *DiskStore) withRecord(key *blobstore.Key, read func(*volume, location) error) error {
+func (store *DiskStore) withRecord(key *blobstore.Key, read func(*volume, indexdb.Location) error) error {
 	for range maxReadAttemptCount {
 		source, record, err := store.findRecord(key)
 		if err != nil {
@@ -44,7 +45,7 @@ func (store *DiskStore) withRecord(key *blobstore.Key, read func(*volume, locati
 			return readErr
 		}
 		readErr = fmt.Errorf("read record: %s directory=%q: %w", key.GetLabel(), source.Path, readErr)
-		isRemoved, err := store.removeCorruptRecord(*key, readErr, func(volume *volume, current location) bool {
+		isRemoved, err := store.removeCorruptRecord(*key, readErr, func(volume *volume, current indexdb.Location) bool {
 			return volume == source && current == record
 		})
 		if err != nil {

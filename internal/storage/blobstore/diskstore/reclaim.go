@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -139,7 +140,7 @@ func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 		}
 	}
 	if compaction.hasLiveRecords() {
-		return fmt.Errorf("%w: no entry accounts for the live bytes of segment=%d", errIndexCorrupt, number)
+		return fmt.Errorf("%w: no entry accounts for the live bytes of segment=%d", indexdb.ErrIndexCorrupt, number)
 	}
 	for target, positions := range compaction.dropTargets {
 		if err := volume.updateSegmentFile(target, func(file vfs.File) error { return volume.voidRecords(file, positions) }); err != nil {
@@ -204,7 +205,7 @@ func (compaction *segmentCompaction) moveScannedRecords(file *sharedFile) error 
 			return nil
 		}
 		if record.Kind == blobstore.KindFragment && record.GetRecordBytes() >= minPunchBytes { // A dead source must not take its copy out of its run.
-			if entry, err := compaction.volume.index.appendEntry(nil, &record.ID); err != nil || entry.findLiveBytes(at) == 0 {
+			if entry, err := compaction.volume.index.appendEntry(nil, &record.ID); err != nil || entry.FindLiveBytes(at) == 0 {
 				return err
 			}
 		}
@@ -236,7 +237,7 @@ func (compaction *segmentCompaction) addBucketToStep(group uint32, bucket int) e
 	for _, video := range listed {
 		for _, record := range video.entry {
 			if record.Segment == compaction.number && err == nil {
-				err = compaction.addToStep(video.id, record.getSegmentBytes())
+				err = compaction.addToStep(video.id, record.GetSegmentBytes())
 			}
 		}
 	}

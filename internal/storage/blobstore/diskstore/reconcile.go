@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 )
 
 // maxStepVideoCount bounds the videos that background work locks and commits at once.
@@ -174,7 +175,7 @@ func (mutation *mutation) queueConflictingDrops(video *videoState, verified map[
 		switch {
 		case isDeleted && kind != blobstore.KindTombstone:
 			for _, stored := range copies {
-				mutation.queueDrop(video, stored.volumeIndex, stored.location)
+				mutation.queueDrop(video, stored.volumeIndex, stored.Location)
 			}
 		case spansVolumes(copies):
 			err = errors.Join(err, mutation.mergeCopies(video, copies, verified))
@@ -185,7 +186,7 @@ func (mutation *mutation) queueConflictingDrops(video *videoState, verified map[
 
 // recordCopy is a record on the volume at volumeIndex.
 type recordCopy struct {
-	location
+	indexdb.Location
 	volumeIndex int
 }
 
@@ -196,9 +197,9 @@ func (mutation *mutation) listCopies(video *videoState, kind blobstore.Kind) (co
 	for rank := range mutation.volumes {
 		volumeIndex := mutation.getVolumeIndex(&video.id, kind, rank)
 		for _, record := range video.entries[volumeIndex] {
-			if record.kind == kind && mutation.isOnMember(recordCopy{record, volumeIndex}) {
+			if record.Kind == kind && mutation.isOnMember(recordCopy{record, volumeIndex}) {
 				copies = append(copies, recordCopy{record, volumeIndex})
-			} else if record.kind == kind {
+			} else if record.Kind == kind {
 				returning = append(returning, recordCopy{record, volumeIndex})
 			}
 		}
@@ -227,9 +228,9 @@ func (mutation *mutation) verifyMemberCopies() (verified map[recordCopy]bool) {
 				continue
 			}
 			for _, stored := range copies {
-				if volume := mutation.volumes[stored.volumeIndex]; mutation.isOnMember(stored) && volume.isShortRecord(stored.location) {
-					located = append(located, locatedRecord{stored.location, volume, len(keys)})
-					keys, candidates = append(keys, stored.getKey(video.id)), append(candidates, stored)
+				if volume := mutation.volumes[stored.volumeIndex]; mutation.isOnMember(stored) && volume.isShortRecord(stored.Location) {
+					located = append(located, locatedRecord{stored.Location, volume, len(keys)})
+					keys, candidates = append(keys, stored.GetKey(video.id)), append(candidates, stored)
 				}
 			}
 		}
@@ -251,14 +252,14 @@ func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy, ve
 	var intact []recordCopy
 	for _, stored := range copies {
 		isReplaced := !mutation.isOnMember(stored) && slices.ContainsFunc(intact, func(kept recordCopy) bool {
-			return kept.fragment == stored.fragment && mutation.isOnMember(kept)
+			return kept.Fragment == stored.Fragment && mutation.isOnMember(kept)
 		})
 		if isReplaced { // It is dropped whether or not it is intact.
 			continue
 		}
 		if verified[stored] {
 			intact = append(intact, stored)
-		} else if err := mutation.volumes[stored.volumeIndex].verifyRecord(nil, &video.id, stored.location); err == nil {
+		} else if err := mutation.volumes[stored.volumeIndex].verifyRecord(nil, &video.id, stored.Location); err == nil {
 			intact = append(intact, stored)
 		} else if !errors.Is(err, blobstore.ErrCorrupt) {
 			return err
@@ -267,7 +268,7 @@ func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy, ve
 	if len(intact) == 0 {
 		intact = copies[:1]
 	}
-	if copies[0].kind == blobstore.KindTombstone && intact[0] != copies[0] { // The intact one may fail before it is a member.
+	if copies[0].Kind == blobstore.KindTombstone && intact[0] != copies[0] { // The intact one may fail before it is a member.
 		if err := mutation.store.state.resetValues(); err != nil {
 			return err
 		}
@@ -276,24 +277,24 @@ func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy, ve
 	var isKept [blobstore.MaxFragmentCount]bool
 	for _, stored := range copies {
 		switch {
-		case !slices.Contains(intact, stored), isKept[stored.fragment]:
+		case !slices.Contains(intact, stored), isKept[stored.Fragment]:
 		case stored.volumeIndex == keptVolumeIndex:
-			isKept[stored.fragment] = true
+			isKept[stored.Fragment] = true
 			continue
 		default:
-			if copyErr := mutation.copyFragment(video, stored.volumeIndex, keptVolumeIndex, stored.location); copyErr != nil {
+			if copyErr := mutation.copyFragment(video, stored.volumeIndex, keptVolumeIndex, stored.Location); copyErr != nil {
 				err = errors.Join(err, copyErr)
 				continue
 			}
-			isKept[stored.fragment] = true
+			isKept[stored.Fragment] = true
 		}
-		mutation.queueDrop(video, stored.volumeIndex, stored.location)
+		mutation.queueDrop(video, stored.volumeIndex, stored.Location)
 	}
 	return err
 }
 
 // copyFragment durably copies a fragment to the volume that has the video's other fragments.
-func (mutation *mutation) copyFragment(video *videoState, sourceVolumeIndex, targetVolumeIndex int, record location) error {
+func (mutation *mutation) copyFragment(video *videoState, sourceVolumeIndex, targetVolumeIndex int, record indexdb.Location) error {
 	copier := newMutation(mutation.store, mutation.volumeSet)
 	if err := copier.queueCopy(video, sourceVolumeIndex, targetVolumeIndex, record); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -89,7 +90,7 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 		indexErr = errVolumeCopied
 	}
 	if indexErr == nil {
-		if result, err = volume.recoverIndex(false); !errors.Is(err, errIndexCorrupt) {
+		if result, err = volume.recoverIndex(false); !errors.Is(err, indexdb.ErrIndexCorrupt) {
 			return result, err
 		}
 		indexErr = err
@@ -106,43 +107,41 @@ func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (
 }
 
 func (volume *volume) resetIndex() {
-	volume.index = newIndex(&database{
-		directory: volume.Directory, badSectors: volume.badSectors, cache: volume.blockCache, fatal: make(chan struct{}),
-		isStopping: func() bool {
-			return volume.isStoreClosed.Load() || !volume.isHealthy() || !volume.maintenance.isStarted()
-		},
-		onError: func(err error) {
-			// During recovery the next lookup meets the same corruption, and rebuilds the index.
-			if volume.maintenance.isStarted() || !errors.Is(err, errIndexCorrupt) {
-				_ = volume.handleError(err) // A shortage is retried by the next checkpoint.
-			}
-		},
-	}, volume.residentLimit)
+	isStopping := func() bool {
+		return volume.isStoreClosed.Load() || !volume.isHealthy() || !volume.maintenance.isStarted()
+	}
+	onError := func(err error) {
+		// During recovery the next lookup meets the same corruption, and rebuilds the index.
+		if volume.maintenance.isStarted() || !errors.Is(err, indexdb.ErrIndexCorrupt) {
+			_ = volume.handleError(err) // A shortage is retried by the next checkpoint.
+		}
+	}
+	volume.index = newIndex(indexdb.New(volume.Directory, volume.badSectors, volume.blockCache, onError, isStopping), volume.residentLimit)
 }
 
 // discardIndex renames first, because a partly removed database could open as an older checkpoint.
 func (volume *volume) discardIndex() error {
-	if err := volume.index.database.close(); errors.Is(err, errIndexFatal) {
+	if err := volume.index.database.Close(); errors.Is(err, indexdb.ErrIndexFatal) {
 		return err
 	}
 	volume.resetIndex()
-	discardedPath := volume.GetPath(indexDirectoryName + volumedir.TemporarySuffix)
+	discardedPath := volume.GetPath(indexdb.DirectoryName + volumedir.TemporarySuffix)
 	if err := volume.FileSystem.RemoveAll(discardedPath); err != nil {
 		return err
 	}
-	if err := volume.FileSystem.Rename(volume.GetPath(indexDirectoryName), discardedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := volume.FileSystem.Rename(volume.GetPath(indexdb.DirectoryName), discardedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return errors.Join(volume.SyncEntries(), volume.FileSystem.RemoveAll(discardedPath))
 }
 
 func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) {
-	defer volume.index.database.windows.beginSweep()()
-	if err := volume.index.database.openReadOnly(); err != nil {
-		if volumedir.IsShortage(err) || errors.Is(err, errIndexFatal) {
+	defer volume.index.database.BeginSweep()()
+	if err := volume.index.database.OpenReadOnly(); err != nil {
+		if volumedir.IsShortage(err) || errors.Is(err, indexdb.ErrIndexFatal) {
 			return result, err
 		}
-		return result, fmt.Errorf("%w: %w", errIndexCorrupt, err)
+		return result, fmt.Errorf("%w: %w", indexdb.ErrIndexCorrupt, err)
 	}
 	if err := volume.index.loadCheckpoint(); err != nil {
 		return result, err
@@ -217,7 +216,7 @@ func (volume *volume) removeOrphanBlobs(blobs map[uint32]bool) error {
 			return err
 		}
 	}
-	return volume.RemoveFile(ingestFileName)
+	return volume.RemoveFile(indexdb.IngestFileName)
 }
 
 // replayer applies the records after the checkpoint to the index.
@@ -331,7 +330,7 @@ func (replayer *replayer) replayRecord(records *logformat.Scanner, record *logfo
 func (replayer *replayer) applyPendingRecords() error {
 	volume, pending := replayer.volume, replayer.pending
 	replayer.pending = pending[:0]
-	var loaded map[videoid.ID]locations
+	var loaded map[videoid.ID]indexdb.Locations
 	for position := range pending {
 		record := &pending[position]
 		if volume.isStoreClosed.Load() {
@@ -394,7 +393,7 @@ func (replayer *replayer) isRecordIntact(records *logformat.Scanner, record *log
 	volume := replayer.volume
 	switch record.Action {
 	case logformat.ActionPut:
-		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
+		_, payload := volume.locatePayload(&record.ID, indexdb.Locations{}.ApplyRecord(record, at)[0])
 		return classifyVerification(payload.VerifyBlocks(records, volume.buffers, volume.getMaxReadBytes()))
 	case logformat.ActionLink:
 		// The number must not be used again while this record exists, even though its blob is gone.
@@ -407,13 +406,13 @@ func (replayer *replayer) isRecordIntact(records *logformat.Scanner, record *log
 
 // isBlobIntact reports true for a record without a blob. A blob is fsynced before its link record is written, so its existence
 // normally suffices. Its blocks are verified only if it is a copy, or the link would replace older, a replica in another file.
-func (replayer *replayer) isBlobIntact(record *scannedRecord, entry locations) (bool, error) {
+func (replayer *replayer) isBlobIntact(record *scannedRecord, entry indexdb.Locations) (bool, error) {
 	volume := replayer.volume
-	older, hasOlder := entry.findRecord(blobstore.KindReplica, 0)
-	if needsVerification := volume.isCopy || hasOlder && older.blob != record.Argument; record.Action != logformat.ActionLink || !needsVerification {
+	older, hasOlder := entry.FindRecord(blobstore.KindReplica, 0)
+	if needsVerification := volume.isCopy || hasOlder && older.Blob != record.Argument; record.Action != logformat.ActionLink || !needsVerification {
 		return true, nil
 	}
-	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(&record.Header, record.at)[0])
+	name, payload := volume.locatePayload(&record.ID, indexdb.Locations{}.ApplyRecord(&record.Header, record.at)[0])
 	return classifyVerification(volume.withReopenedFile(name, func(file *sharedFile) error {
 		return payload.VerifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
 	}))

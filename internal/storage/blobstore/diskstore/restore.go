@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -104,7 +105,7 @@ func addToSummary(directory volumedir.Directory, summary *treeSummary) error {
 		summary.fileCount++
 		summary.sizeBytes += info.Size()
 		summary.modificationTimeSum += info.ModTime().UnixNano()
-		if name == indexDirectoryName {
+		if name == indexdb.DirectoryName {
 			child := directory
 			child.Path = directory.GetPath(name)
 			if err := addToSummary(child, summary); err != nil {

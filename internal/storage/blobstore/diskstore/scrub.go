@@ -7,6 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -93,8 +94,8 @@ func (scrub *segmentScrub) verifyScannedRecords(file *sharedFile) (err error) {
 			err = payload.VerifyBlocks(scanner, volume.buffers, logformat.TransferBytes)
 		}
 		if errors.Is(err, blobstore.ErrCorrupt) && !errors.Is(err, volumedir.ErrFileDamaged) {
-			var entry locations // The erased source of a move is no reason to read its copy.
-			if entry, err = volume.appendPartialEntry(nil, &record.ID, 1<<record.Kind); entry.findLiveBytes(at) > 0 {
+			var entry indexdb.Locations // The erased source of a move is no reason to read its copy.
+			if entry, err = volume.appendPartialEntry(nil, &record.ID, 1<<record.Kind); entry.FindLiveBytes(at) > 0 {
 				scrub.suspects = append(scrub.suspects, record.Key)
 			}
 		} else if err == nil {
@@ -126,7 +127,7 @@ func (scrub *segmentScrub) verifyIndexedRecords() error {
 			for _, video := range listed {
 				for _, record := range video.entry {
 					if record.Segment == scrub.number {
-						scrub.suspects = append(scrub.suspects, record.getKey(video.id))
+						scrub.suspects = append(scrub.suspects, record.GetKey(video.id))
 					}
 				}
 			}

@@ -44,7 +44,7 @@ type diskUsage struct {
 
 func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/16, maxReserveBytes) }
 
-// getSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.
+// GetSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.
 func (budget *spaceBudget) getSegmentBytes() int64 {
 	return min(max(getReserveBytes(budget.limitBytes.Load())/4, minSegmentBytes), maxSegmentBytes)
 }

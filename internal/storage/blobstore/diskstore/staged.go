@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -161,8 +162,8 @@ func (writer *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry 
 		if err := cmp.Or(checkEntry(mutation), volume.checkHealthy()); err != nil {
 			return err
 		}
-		link := location{kind: blobstore.KindReplica, payloadBytes: uint32(payloadBytes), blob: writer.name.Number}
-		queued := mutation.queueRecord(mutation.videos[0], slices.Index(mutation.volumes, volume), link.getHeader(id))
+		link := indexdb.Location{Kind: blobstore.KindReplica, PayloadBytes: uint32(payloadBytes), Blob: writer.name.Number}
+		queued := mutation.queueRecord(mutation.videos[0], slices.Index(mutation.volumes, volume), link.GetHeader(id))
 		mutation.commitAndSupersede()
 		return queued.err
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -29,7 +30,9 @@ func (store *DiskStore) VerifyAll(keys []blobstore.Key) []error {
 	// The rest are long, missing, corrupt or were moved meanwhile.
 	for index := range keys {
 		if key := &keys[index]; !isIntact[index] && errs[index] == nil {
-			errs[index] = store.withRecord(key, func(volume *volume, record location) error { return volume.verifyRecord(files, &key.ID, record) })
+			errs[index] = store.withRecord(key, func(volume *volume, record indexdb.Location) error {
+				return volume.verifyRecord(files, &key.ID, record)
+			})
 		}
 	}
 	return errs
@@ -37,16 +40,16 @@ func (store *DiskStore) VerifyAll(keys []blobstore.Key) []error {
 
 // locatedRecord is the record of keys[keyIndex].
 type locatedRecord struct {
-	location
+	indexdb.Location
 	volume   *volume
 	keyIndex int
 }
 
-func (record *locatedRecord) getEnd() int64 { return int64(record.Offset) + record.getSegmentBytes() }
+func (record *locatedRecord) getEnd() int64 { return int64(record.Offset) + record.GetSegmentBytes() }
 
 // isShortRecord reports an inline record of at most getMaxReadBytes.
-func (volume *volume) isShortRecord(record location) bool {
-	return record.blob == 0 && record.getSegmentBytes() <= volume.getMaxReadBytes()
+func (volume *volume) isShortRecord(record indexdb.Location) bool {
+	return record.Blob == 0 && record.GetSegmentBytes() <= volume.getMaxReadBytes()
 }
 
 func (store *DiskStore) locateShortRecords(keys []blobstore.Key) []locatedRecord {
@@ -108,31 +111,22 @@ func verifyRun(file io.ReaderAt, run []locatedRecord, keys []blobstore.Key, isIn
 		record, id := &run[index], &keys[run[index].keyIndex].ID
 		stored := owner.Bytes()[int64(record.Offset)-start : record.getEnd()-start]
 		actual, isValid := volume.codec.ParseHeader(stored, record.Position)
-		_, payload := volume.locatePayload(id, record.location)
-		isIntact[record.keyIndex] = isValid && record.matchesHeader(id, &actual) && payload.CheckBlocks(stored[logformat.HeaderBytes:], 0) == nil
+		_, payload := volume.locatePayload(id, record.Location)
+		isIntact[record.keyIndex] = isValid && record.MatchesHeader(id, &actual) && payload.CheckBlocks(stored[logformat.HeaderBytes:], 0) == nil
 	}
 	return nil
 }
 
-func (location location) matchesHeader(id *videoid.ID, actual *logformat.Header) bool {
-	expected := location.getHeader(*id)
-	expected.IsBatchStart = actual.IsBatchStart
-	if actual.IsInPlace {
-		expected.IsInPlace, expected.Length = true, actual.Length
-	}
-	return *actual == expected
-}
-
 // verifyRecord checks the header and the payload as the device has them.
-func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
+func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record indexdb.Location) error {
 	err := volume.withUncachedFile(files, volumedir.FileName{Number: record.Segment}, func(file *sharedFile) error {
 		actual, err := volume.codec.ReadHeader(file, record.Position)
-		if err == nil && !record.matchesHeader(id, &actual) {
+		if err == nil && !record.MatchesHeader(id, &actual) {
 			return fmt.Errorf("header differs from the index: segment=%d offset=%d: %w", record.Segment, record.Offset, blobstore.ErrCorrupt)
 		}
 		return err
 	})
-	if err != nil || record.payloadBytes == 0 {
+	if err != nil || record.PayloadBytes == 0 {
 		return err
 	}
 	name, payload := volume.locatePayload(id, record)

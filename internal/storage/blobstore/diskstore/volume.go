@@ -19,6 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -129,21 +130,21 @@ func (volume *volume) ignoreFailure(err error) error {
 	return nil
 }
 
-func (volume *volume) locatePayload(id *videoid.ID, record location) (volumedir.FileName, logformat.Extent) {
-	if record.blob != 0 {
-		return volumedir.FileName{Number: record.blob, IsBlob: true},
-			logformat.Extent{PayloadBytes: int64(record.payloadBytes), Seed: volume.codec.ComputeBlobSeed(record.blob)}
+func (volume *volume) locatePayload(id *videoid.ID, record indexdb.Location) (volumedir.FileName, logformat.Extent) {
+	if record.Blob != 0 {
+		return volumedir.FileName{Number: record.Blob, IsBlob: true},
+			logformat.Extent{PayloadBytes: int64(record.PayloadBytes), Seed: volume.codec.ComputeBlobSeed(record.Blob)}
 	}
-	key := record.getKey(*id)
+	key := record.GetKey(*id)
 	return volumedir.FileName{Number: record.Segment}, logformat.Extent{
 		FileOffset:   int64(record.Offset) + logformat.HeaderBytes,
-		PayloadBytes: int64(record.payloadBytes),
-		Seed:         volume.codec.ComputeInlineSeed(record.Position, &key, record.profile),
+		PayloadBytes: int64(record.PayloadBytes),
+		Seed:         volume.codec.ComputeInlineSeed(record.Position, &key, record.Profile),
 	}
 }
 
 // ReadRange is Store.ReadRange of record. request.Length is not negative, and the range is inside the payload.
-func (volume *volume) readRange(request *blobstore.Range, record location) ([]byte, *buffer.Buffer, error) {
+func (volume *volume) readRange(request *blobstore.Range, record indexdb.Location) ([]byte, *buffer.Buffer, error) {
 	if request.Length == 0 {
 		return []byte{}, nil, nil
 	}
@@ -157,7 +158,7 @@ func (volume *volume) readRange(request *blobstore.Range, record location) ([]by
 	}
 	defer file.release()
 	reader := queuedReader{file: file, class: request.Class}
-	if record.kind == blobstore.KindFragment && !request.SkipsReadAhead && request.Length < payload.PayloadBytes {
+	if record.Kind == blobstore.KindFragment && !request.SkipsReadAhead && request.Length < payload.PayloadBytes {
 		reader.window = getReadAheadRange(payload, request.Offset, request.Length)
 	}
 	data, owner, err := payload.ReadRange(reader.ReadAt, volume.buffers, request.Offset, request.Length)
@@ -165,10 +166,10 @@ func (volume *volume) readRange(request *blobstore.Range, record location) ([]by
 }
 
 // readInterruptibly is ReadRange for a caller that holds locks, and so must not block in opening the file either.
-func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, length int64) ([]byte, *buffer.Buffer, error) {
+func (volume *volume) readInterruptibly(id videoid.ID, record indexdb.Location, offset, length int64) ([]byte, *buffer.Buffer, error) {
 	var data []byte
 	owner, err := callInterruptibly(volume, func() (owner *buffer.Buffer, err error) {
-		request := blobstore.Range{Key: record.getKey(id), Offset: offset, Length: length, Class: diskqueue.ClassBackground}
+		request := blobstore.Range{Key: record.GetKey(id), Offset: offset, Length: length, Class: diskqueue.ClassBackground}
 		data, owner, err = volume.readRange(&request, record)
 		return owner, err
 	})
@@ -200,7 +201,7 @@ func (volume *volume) handleOpenError(err error) error {
 // writeCheckpoint persists the index.
 func (volume *volume) writeCheckpoint() error { return volume.persistIndex(false) }
 
-// persistIndex is writeCheckpoint. With defersMerges, Pebble starts no merge of tables before the next one.
+// persistIndex is writeCheckpoint. With DefersMerges, Pebble starts no merge of tables before the next one.
 func (volume *volume) persistIndex(defersMerges bool) error {
 	if err := volume.checkWritable(); err != nil {
 		return err
@@ -214,7 +215,7 @@ func (volume *volume) persistIndex(defersMerges bool) error {
 	if err != nil {
 		return volume.handleError(fmt.Errorf("write checkpoint: %w", err))
 	}
-	volume.index.database.defersMerges = defersMerges || !canMerge
+	volume.index.database.DefersMerges = defersMerges || !canMerge
 	return volume.handleError(volume.index.persistCheckpoint(volume.index.captureCheckpoint()))
 }
 
@@ -234,7 +235,7 @@ func (volume *volume) close() error {
 	}
 	volume.log.runExclusively(volume.log.closeSegment)
 	volume.files.close()
-	err := errors.Join(volume.index.database.close(), volume.handle.Close(), volume.lock.Close())
+	err := errors.Join(volume.index.database.Close(), volume.handle.Close(), volume.lock.Close())
 	volume.lock = nil
 	return err
 }

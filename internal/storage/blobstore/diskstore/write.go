@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
@@ -182,15 +183,15 @@ func (batch *putBatch) addPlan(queued *queuedRecord, recordIndex int) {
 // isStored compares the bytes on disk, so that a repeated Put needs no space and yet replaces a corrupt copy.
 func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *blobstore.Record) bool {
 	volume := batch.volumes[volumeIndex]
-	stored, isFound := video.entries[volumeIndex].findRecord(record.Kind, record.Fragment)
+	stored, isFound := video.entries[volumeIndex].FindRecord(record.Kind, record.Fragment)
 	// A refused drop of the stored record may take effect after a crash until its removal from the log is durable.
-	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile ||
-		int(stored.payloadBytes) != record.GetPayloadBytes() || batch.verifyStored(volume, video, stored) != nil {
+	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.Profile != record.Profile ||
+		int(stored.PayloadBytes) != record.GetPayloadBytes() || batch.verifyStored(volume, video, stored) != nil {
 		return false
 	}
 	var expected []byte
-	for offset, payload := 0, (logformat.PayloadParts{Head: record.Payload, Trailer: record.Trailer}); offset < int(stored.payloadBytes); offset += logformat.TransferBytes {
-		expected = payload.AppendRange(expected[:0], offset, min(offset+logformat.TransferBytes, int(stored.payloadBytes)))
+	for offset, payload := 0, (logformat.PayloadParts{Head: record.Payload, Trailer: record.Trailer}); offset < int(stored.PayloadBytes); offset += logformat.TransferBytes {
+		expected = payload.AppendRange(expected[:0], offset, min(offset+logformat.TransferBytes, int(stored.PayloadBytes)))
 		actual, owner, err := volume.readInterruptibly(video.id, stored, int64(offset), int64(len(expected)))
 		if err != nil || !bytes.Equal(actual, expected) {
 			return false
@@ -201,7 +202,7 @@ func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *blob
 }
 
 // verifyStored opens a segment once for all commit markers of a repeated demotion.
-func (batch *putBatch) verifyStored(holder *volume, video *videoState, stored location) error {
+func (batch *putBatch) verifyStored(holder *volume, video *videoState, stored indexdb.Location) error {
 	if batch.verifiedFiles == nil {
 		batch.verifiedFiles = map[*volume]verifiedFiles{}
 	}
@@ -255,7 +256,7 @@ func (store *DiskStore) Drop(keys []blobstore.Key) error {
 		for index, key := range keys {
 			isQueued := false
 			for volumeIndex, entry := range mutation.videos[index].entries {
-				if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
+				if record, isFound := entry.FindRecord(key.Kind, key.Fragment); isFound {
 					mutation.queueDrop(mutation.videos[index], volumeIndex, record)
 					isQueued = true
 				}
@@ -276,7 +277,7 @@ func (set *volumeSet) checkAbsentFromFailedVolumes(key *blobstore.Key) error {
 			continue
 		}
 		entry, isKnown := volume.index.appendEntryFromMemory(nil, &key.ID, 1<<key.Kind)
-		if _, isFound := entry.findRecord(key.Kind, key.Fragment); isFound || !isKnown {
+		if _, isFound := entry.FindRecord(key.Kind, key.Fragment); isFound || !isKnown {
 			return volume.newAbandonedError()
 		}
 	}
@@ -288,15 +289,15 @@ func (store *DiskStore) Discard(key blobstore.Key) error {
 	if err := key.Validate(); err != nil {
 		return err
 	}
-	_, err := store.removeCorruptRecord(key, errors.New("discarded by the caller"), func(*volume, location) bool { return true })
+	_, err := store.removeCorruptRecord(key, errors.New("discarded by the caller"), func(*volume, indexdb.Location) bool { return true })
 	return err
 }
 
 // removeCorruptRecord removes the record of key if isCorruptCopy accepts its current location.
-func (store *DiskStore) removeCorruptRecord(key blobstore.Key, cause error, isCorruptCopy func(*volume, location) bool) (isRemoved bool, err error) {
+func (store *DiskStore) removeCorruptRecord(key blobstore.Key, cause error, isCorruptCopy func(*volume, indexdb.Location) bool) (isRemoved bool, err error) {
 	err = store.mutateVideos([]videoid.ID{key.ID}, func(mutation *mutation) error {
 		for volumeIndex, entry := range mutation.videos[0].entries {
-			record, isFound := entry.findRecord(key.Kind, key.Fragment)
+			record, isFound := entry.FindRecord(key.Kind, key.Fragment)
 			if !isFound || !isCorruptCopy(mutation.volumes[volumeIndex], record) {
 				continue
 			}
@@ -305,7 +306,7 @@ func (store *DiskStore) removeCorruptRecord(key blobstore.Key, cause error, isCo
 					return err
 				}
 			}
-			if errors.Is(cause, volumedir.ErrFileDamaged) && record.blob == 0 {
+			if errors.Is(cause, volumedir.ErrFileDamaged) && record.Blob == 0 {
 				mutation.volumes[volumeIndex].markSegmentDamaged(record.Segment)
 			}
 			mutation.queueDrop(mutation.videos[0], volumeIndex, record)

@@ -1,4 +1,4 @@
-package diskstore
+package indexdb
 
 import (
 	"errors"
@@ -19,15 +19,15 @@ import (
 func TestStoppedIndexPacesItsRetries(t *testing.T) {
 	t.Parallel()
 	var errorCount atomic.Int64
-	newDatabase := func(fileSystem vfs.FS) *database {
-		return &database{
-			directory: volumedir.Directory{FileSystem: fileSystem, Path: "/"}, badSectors: &badsector.Tracker{}, fatal: make(chan struct{}),
+	newDatabase := func(fileSystem vfs.FS) *Database {
+		return &Database{
+			Directory: volumedir.Directory{FileSystem: fileSystem, Path: "/"}, badSectors: &badsector.Tracker{}, fatal: make(chan struct{}),
 			onError: func(error) { errorCount.Add(1) },
 		}
 	}
 	memory := vfs.NewMem()
 	created := newDatabase(memory)
-	if err := errors.Join(created.ingestChanges(func(set setFunction) { set([]byte("key"), []byte("value")) }), created.close()); err != nil {
+	if err := errors.Join(created.IngestChanges(func(set SetFunction) { set([]byte("key"), []byte("value")) }), created.Close()); err != nil {
 		t.Fatal(err)
 	}
 	stopped := newDatabase(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -1,4 +1,4 @@
-package diskstore
+package indexdb
 
 import (
 	"fmt"
@@ -19,7 +19,7 @@ const (
 )
 
 // pebbleLogger turns Pebble's process exit into the failure of one volume.
-type pebbleLogger struct{ database *database }
+type pebbleLogger struct{ database *Database }
 
 func (pebbleLogger) Infof(string, ...any)  {}
 func (pebbleLogger) Errorf(string, ...any) {}
@@ -27,10 +27,10 @@ func (pebbleLogger) Errorf(string, ...any) {}
 // Fatalf must not return, because Pebble's state is undefined afterwards. The goroutine stays parked.
 func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
 	logger.database.fatalOnce.Do(func() {
-		logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexFatal, fmt.Sprintf(format, arguments...))
+		logger.database.fatalErr = fmt.Errorf("%w: %s", ErrIndexFatal, fmt.Sprintf(format, arguments...))
 		if slices.ContainsFunc(arguments, func(argument any) bool { err, _ := argument.(error); return volumedir.IsShortage(err) }) {
 			// The cause is not wrapped, because volume.handleError would then not fail the volume.
-			logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexShortage, fmt.Sprintf(format, arguments...))
+			logger.database.fatalErr = fmt.Errorf("%w: %s", ErrIndexShortage, fmt.Sprintf(format, arguments...))
 		}
 		close(logger.database.fatal)
 		logger.database.onError(logger.database.fatalErr)
@@ -40,7 +40,7 @@ func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
 
 // delayRetryAfterFatal paces the collector of table statistics. It repeats a failed read at once until Pebble is
 // closed, which is impossible after Fatalf.
-func (database *database) delayRetryAfterFatal() {
+func (database *Database) delayRetryAfterFatal() {
 	select {
 	case <-database.fatal:
 		time.Sleep(fatalRetryInterval)
@@ -64,7 +64,7 @@ type indexDirectory struct {
 
 // waitForResources repeats call while the process lacks descriptors or memory, because Pebble survives that error
 // only for a table.
-func waitForResources[Result any](database *database, name string, call func() (Result, error)) (Result, error) {
+func waitForResources[Result any](database *Database, name string, call func() (Result, error)) (Result, error) {
 	for ; ; time.Sleep(resourceRetryInterval) {
 		if result, err := call(); !volumedir.IsOutOfResources(err) || strings.HasSuffix(name, tableSuffix) || database.isStopping() {
 			return result, err
@@ -78,7 +78,7 @@ func (indexFileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil
 // List implements vfs.FS.
 func (fileSystem indexFileSystem) List(name string) ([]string, error) {
 	names, err := waitForResources(fileSystem.logger.database, name, func() ([]string, error) { return fileSystem.FS.List(name) })
-	return slices.DeleteFunc(names, func(entry string) bool { return entry == rollbackMarkerName }), err
+	return slices.DeleteFunc(names, func(entry string) bool { return entry == RollbackMarkerName }), err
 }
 
 // Open implements vfs.FS.
@@ -109,7 +109,7 @@ func (fileSystem indexFileSystem) Create(name string, category vfs.DiskWriteCate
 
 type manifestFile struct {
 	vfs.File
-	database *database
+	database *Database
 }
 
 // Write implements vfs.File.

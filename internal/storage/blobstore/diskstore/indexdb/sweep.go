@@ -1,4 +1,4 @@
-package diskstore
+package indexdb
 
 import (
 	"bufio"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/badsector"
 )
 
@@ -38,27 +37,15 @@ type tableWindow struct {
 	data   []byte // shorter than sweepWindowBytes at the end of the file
 }
 
-// beginSweep makes the reads of tables use windows until endSweep is called.
-func (cache *windowCache) beginSweep() (endSweep func()) {
+// BeginSweep makes the reads of tables use windows until endSweep is called.
+func (database *Database) BeginSweep() (endSweep func()) {
+	cache := &database.windows
 	cache.sweepCount.Add(1)
 	return func() {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
 		if cache.sweepCount.Add(-1) == 0 {
 			cache.windows = nil
-		}
-	}
-}
-
-// beginSweep is windowCache.beginSweep for each healthy volume.
-func (set *volumeSet) beginSweep() (endSweep func()) {
-	var endFunctions []func()
-	for _, volume := range set.listHealthy() {
-		endFunctions = append(endFunctions, volume.index.database.windows.beginSweep())
-	}
-	return func() {
-		for _, end := range endFunctions {
-			end()
 		}
 	}
 }
@@ -151,20 +138,4 @@ func (file bufferedFile) Sync() error {
 		return err
 	}
 	return file.File.Sync()
-}
-
-func sortUniqueIDs(ids []videoid.ID) []videoid.ID {
-	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
-	return slices.Compact(ids)
-}
-
-// loadEntries looks ids up in ascending order. It reorders them.
-func (index *index) loadEntries(ids []videoid.ID) (entries map[videoid.ID]locations, err error) {
-	entries = map[videoid.ID]locations{}
-	for _, id := range sortUniqueIDs(ids) {
-		if entries[id], err = index.appendEntry(nil, &id); err != nil {
-			return nil, err
-		}
-	}
-	return entries, nil
 }

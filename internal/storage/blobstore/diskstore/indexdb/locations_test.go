@@ -1,4 +1,4 @@
-package diskstore
+package indexdb
 
 import (
 	"slices"
@@ -9,14 +9,14 @@ import (
 )
 
 func FuzzDecodeLocations(f *testing.F) {
-	f.Add(locations{{Position: logformat.Position{Segment: 1, Offset: 300}, kind: blobstore.KindFragment, fragment: 63, payloadBytes: 550}}.appendEncoded(nil))
+	f.Add(Locations{{Position: logformat.Position{Segment: 1, Offset: 300}, Kind: blobstore.KindFragment, Fragment: 63, PayloadBytes: 550}}.AppendEncoded(nil))
 	f.Add([]byte{0, 0xff})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		entry, err := locations(nil).appendDecoded(encoded)
+		entry, err := Locations(nil).AppendDecoded(encoded)
 		if err != nil {
 			return
 		}
-		if again, err := locations(nil).appendDecoded(entry.appendEncoded(nil)); err != nil || !slices.Equal(again, entry) {
+		if again, err := Locations(nil).AppendDecoded(entry.AppendEncoded(nil)); err != nil || !slices.Equal(again, entry) {
 			t.Errorf("actual=%v expected=%v err=%v", again, entry, err)
 		}
 	})

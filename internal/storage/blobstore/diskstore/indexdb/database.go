@@ -1,4 +1,7 @@
-package diskstore
+// Package indexdb keeps the checkpoint of a volume's index in Pebble (database.go), and encodes a video's entry
+// (locations.go). It turns Pebble's fatal errors into the failure of one volume (fatal.go), and reads tables in large
+// windows for scans (sweep.go). The caller defines the keys.
+package indexdb
 
 import (
 	"context"
@@ -24,37 +27,41 @@ import (
 )
 
 const (
-	indexDirectoryName = "index"
+	// DirectoryName is the subdirectory of a volume that has the database.
+	DirectoryName = "index"
+	// RollbackMarkerName is a file of release 0.4.0 in that directory, which is hidden from Pebble.
+	RollbackMarkerName = "marker.unlogged-drops"
 	manifestPrefix     = "MANIFEST-"
 	tableSuffix        = ".sst"
-	ingestFileName     = "ingest.tmp"
+	IngestFileName     = "ingest.tmp"
 	indexProbeName     = "index-probe" + volumedir.TemporarySuffix
-	// blockCacheBytes serves mutations, listings and the scrubber; reads use the locator tables.
+	// BlockCacheBytes serves mutations, listings and the scrubber; reads use the locator tables.
 	// It is shared by all volumes and allocated on demand.
-	blockCacheBytes        = 64 << 20
+	BlockCacheBytes        = 64 << 20
 	maxOpenTableCount      = 512
-	minCheckpointFreeBytes = 64 << 10
+	MinCheckpointFreeBytes = 64 << 10
 )
 
+// A rebuild of the index resolves ErrIndexCorrupt. The others follow a call of Fatalf by Pebble.
 var (
-	errIndexCorrupt  = errors.New("index is corrupt")
-	errIndexFatal    = errors.New("index cannot continue")
-	errIndexShortage = fmt.Errorf("%w after a shortage", errIndexFatal)
+	ErrIndexCorrupt  = errors.New("index is corrupt")
+	ErrIndexFatal    = errors.New("index cannot continue")
+	ErrIndexShortage = fmt.Errorf("%w after a shortage", ErrIndexFatal)
 )
 
-// database is the Pebble instance that holds a volume's checkpoint. It is written only by ingesting
+// Database is the Pebble instance that holds a volume's checkpoint. It is written only by ingesting
 // sorted tables, which is atomic and durable, so it needs neither a WAL nor a memtable.
 // It is created by the first checkpoint, and reads as empty before.
-type database struct {
-	directory  volumedir.Directory
+type Database struct {
+	Directory  volumedir.Directory
 	badSectors *badsector.Tracker
 	cache      *pebble.Cache
 	onError    func(error) // receives the errors of Pebble's background goroutines
 	isStopping func() bool // ends the retries of waitForResources
 
 	windows      windowCache
-	hasNewTables atomic.Bool // since the last call of compactGarbage
-	defersMerges bool        // makes ingestChanges pause compactions, which would fill the disk and fail
+	HasNewTables atomic.Bool // since the last call of CompactGarbage
+	DefersMerges bool        // makes IngestChanges pause compactions, which would fill the disk and fail
 
 	fatalOnce sync.Once
 	fatal     chan struct{} // closed once Pebble has called Fatalf; it may hold its locks for ever
@@ -67,9 +74,19 @@ type database struct {
 	isClosed  bool
 }
 
-func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
+// New performs no I/O. onError receives the errors of Pebble's background goroutines, and isStopping ends
+// the retries after a shortage of descriptors or memory.
+func New(
+	directory volumedir.Directory, badSectors *badsector.Tracker, cache *pebble.Cache, onError func(error), isStopping func() bool,
+) *Database {
+	return &Database{
+		Directory: directory, badSectors: badSectors, cache: cache, onError: onError, isStopping: isStopping, fatal: make(chan struct{}),
+	}
+}
+
+func (database *Database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                  &indexFileSystem{database.directory.FileSystem, pebbleLogger{database}, database.badSectors}, // Pebble compares it.
+		FS:                  &indexFileSystem{database.Directory.FileSystem, pebbleLogger{database}, database.badSectors}, // Pebble compares it.
 		Cache:               database.cache,
 		Logger:              pebbleLogger{database},
 		FormatMajorVersion:  pebble.FormatTableFormatV6, // the first with a checksummed table footer
@@ -98,9 +115,9 @@ func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.O
 	return options
 }
 
-// openReadOnly writes nothing, so it is quick and works on a full disk. A missing directory is an empty database.
-func (database *database) openReadOnly() error {
-	if err := database.directory.CheckExists(indexDirectoryName); errors.Is(err, fs.ErrNotExist) {
+// OpenReadOnly writes nothing, so it is quick and works on a full disk. A missing directory is an empty database.
+func (database *Database) OpenReadOnly() error {
+	if err := database.Directory.CheckExists(DirectoryName); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := database.syncManifests(); err != nil {
@@ -113,9 +130,9 @@ func (database *database) openReadOnly() error {
 
 // syncManifests makes the checkpoint that Pebble will load a durable one, because compaction unlinks the
 // segments that this checkpoint does not refer to. A table is fsynced before a MANIFEST refers to it.
-func (database *database) syncManifests() error {
-	indexDirectory := database.directory
-	indexDirectory.Path = database.directory.GetPath(indexDirectoryName)
+func (database *Database) syncManifests() error {
+	indexDirectory := database.Directory
+	indexDirectory.Path = database.Directory.GetPath(DirectoryName)
 	names, err := indexDirectory.FileSystem.List(indexDirectory.Path)
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) {
@@ -125,13 +142,13 @@ func (database *database) syncManifests() error {
 	return errors.Join(err, indexDirectory.SyncEntries())
 }
 
-func (database *database) openLocked(isReadOnly bool) error {
+func (database *Database) openLocked(isReadOnly bool) error {
 	scheduler := &compactionScheduler{}
 	options := database.buildOptions(scheduler)
 	options.ReadOnly, options.ErrorIfNotExists = isReadOnly, database.options != nil
 	var opened *pebble.DB
 	if err := database.runUntilFatal(func() (err error) {
-		opened, err = pebble.Open(database.directory.GetPath(indexDirectoryName), options)
+		opened, err = pebble.Open(database.Directory.GetPath(DirectoryName), options)
 		return err
 	}); err != nil {
 		return fmt.Errorf("open index: isReadOnly=%t: %w", isReadOnly, err)
@@ -141,7 +158,7 @@ func (database *database) openLocked(isReadOnly bool) error {
 }
 
 // makeWritable creates the database, or reopens a read-only one.
-func (database *database) makeWritable() error {
+func (database *Database) makeWritable() error {
 	if database.pebble != nil && !database.options.ReadOnly {
 		return nil
 	}
@@ -158,18 +175,18 @@ func (database *database) makeWritable() error {
 		// A database that exists must not read as empty.
 		if reopenErr := database.openLocked(true); reopenErr != nil {
 			database.isClosed = true
-			cause := errIndexCorrupt
-			if isTransient(reopenErr) {
-				cause = errIndexShortage
+			cause := ErrIndexCorrupt
+			if IsTransient(reopenErr) {
+				cause = ErrIndexShortage
 			}
 			return fmt.Errorf("%w: reopen: %s", cause, errors.Join(err, reopenErr).Error())
 		}
 	}
-	return errors.Join(markCorruption(err), database.directory.SyncEntries())
+	return errors.Join(markCorruption(err), database.Directory.SyncEntries())
 }
 
 // runUntilFatal runs a call that may write the MANIFEST, and abandons it if Pebble calls Fatalf.
-func (database *database) runUntilFatal(call func() error) error {
+func (database *Database) runUntilFatal(call func() error) error {
 	result := make(chan error, 1)
 	select {
 	case <-database.fatal:
@@ -185,7 +202,8 @@ func (database *database) runUntilFatal(call func() error) error {
 	}
 }
 
-func (database *database) appendLocations(destination locations, key []byte) (locations, error) {
+// AppendLocations appends the locations that are stored under key, if any.
+func (database *Database) AppendLocations(destination Locations, key []byte) (Locations, error) {
 	database.mutex.RLock()
 	defer database.mutex.RUnlock()
 	if database.pebble == nil {
@@ -198,20 +216,20 @@ func (database *database) appendLocations(destination locations, key []byte) (lo
 	if err != nil {
 		return nil, markCorruption(err)
 	}
-	entry, err := destination.appendDecoded(value)
+	entry, err := destination.AppendDecoded(value)
 	return entry, errors.Join(err, closer.Close())
 }
 
 // checkOpen needs the mutex.
-func (database *database) checkOpen() error {
+func (database *Database) checkOpen() error {
 	if database.isClosed {
 		return fmt.Errorf("index is closed: %w", blobstore.ErrUnavailable)
 	}
 	return nil
 }
 
-// scanRange visits at most limit keys of [lower, upper) in order. The slices are valid during the visit.
-func (database *database) scanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
+// ScanRange visits at most limit keys of [lower, upper) in order. The slices are valid during the visit.
+func (database *Database) ScanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
 	return database.withIterator(lower, upper, func(iterator *pebble.Iterator) (err error) {
 		for isValid := iterator.First(); isValid && err == nil && limit > 0; isValid, limit = iterator.Next(), limit-1 {
 			err = visit(iterator.Key(), iterator.Value())
@@ -220,8 +238,8 @@ func (database *database) scanRange(lower, upper []byte, limit int, visit func(k
 	})
 }
 
-// scanFromEach visits the keys below upper from each of starts, which ascend, until visit returns false.
-func (database *database) scanFromEach(starts [][]byte, upper []byte, visit func(startIndex int, key []byte) bool) error {
+// ScanFromEach visits the keys below upper from each of starts, which ascend, until visit returns false.
+func (database *Database) ScanFromEach(starts [][]byte, upper []byte, visit func(startIndex int, key []byte) bool) error {
 	if len(starts) == 0 {
 		return nil
 	}
@@ -240,7 +258,7 @@ func (database *database) scanFromEach(starts [][]byte, upper []byte, visit func
 }
 
 // withIterator calls use, unless the database is empty or closed.
-func (database *database) withIterator(lower, upper []byte, use func(*pebble.Iterator) error) error {
+func (database *Database) withIterator(lower, upper []byte, use func(*pebble.Iterator) error) error {
 	database.mutex.RLock()
 	defer database.mutex.RUnlock()
 	if database.pebble == nil {
@@ -254,41 +272,41 @@ func (database *database) withIterator(lower, upper []byte, use func(*pebble.Ite
 	return errors.Join(err, markCorruption(iterator.Close()))
 }
 
-// setFunction receives keys in ascending order. An empty value deletes the key.
-type setFunction func(key, value []byte)
+// SetFunction receives keys in ascending order. An empty value deletes the key.
+type SetFunction func(key, value []byte)
 
-// ingestChanges applies the changes atomically and durably. Calls must not overlap each other or close.
-func (database *database) ingestChanges(writeChanges func(set setFunction)) error {
+// IngestChanges applies the changes atomically and durably. Calls must not overlap each other or close.
+func (database *Database) IngestChanges(writeChanges func(set SetFunction)) error {
 	if err := database.checkSpace(); err != nil {
 		return err
 	}
 	if err := database.makeWritable(); err != nil {
 		return err
 	}
-	path := database.directory.GetPath(ingestFileName)
+	path := database.Directory.GetPath(IngestFileName)
 	err := database.writeTable(path, writeChanges)
 	if err == nil {
 		err = database.checkSpace()
 	}
 	if err == nil {
-		database.hasNewTables.Store(true)
-		scheduler, defersMerges := database.scheduler, database.defersMerges
+		database.HasNewTables.Store(true)
+		scheduler, defersMerges := database.scheduler, database.DefersMerges
 		err = database.runUntilFatal(func() error {
 			scheduler.setPaused(defersMerges)
 			return database.pebble.Ingest(context.Background(), []string{path})
 		})
 	}
 	if err != nil {
-		return errors.Join(markCorruption(err), database.directory.RemoveFile(ingestFileName))
+		return errors.Join(markCorruption(err), database.Directory.RemoveFile(IngestFileName))
 	}
 	return nil
 }
 
-// compactGarbage merges all tables if the newer ones may hide an eighth of the oldest level. Pebble compacts only to
-// keep up with writes, so a store that has gone idle would keep its deleted entries. It must not overlap ingestChanges.
-func (database *database) compactGarbage(isShortOfSpace bool) error {
+// CompactGarbage merges all tables if the newer ones may hide an eighth of the oldest level. Pebble compacts only to
+// keep up with writes, so a store that has gone idle would keep its deleted entries. It must not overlap IngestChanges.
+func (database *Database) CompactGarbage(isShortOfSpace bool) error {
 	const minGarbageBytes, timeout = 32 << 10, time.Minute
-	if !database.hasNewTables.Swap(false) || isShortOfSpace || database.scheduler.isPaused.Load() {
+	if !database.HasNewTables.Swap(false) || isShortOfSpace || database.scheduler.isPaused.Load() {
 		return nil
 	}
 	var metrics *pebble.Metrics
@@ -308,8 +326,8 @@ func (database *database) compactGarbage(isShortOfSpace bool) error {
 	return markCorruption(err)
 }
 
-// measureTables returns the size of all tables.
-func (database *database) measureTables() (int64, error) {
+// MeasureTables returns the size of all tables.
+func (database *Database) MeasureTables() (int64, error) {
 	database.mutex.RLock()
 	defer database.mutex.RUnlock()
 	opened := database.pebble
@@ -324,15 +342,15 @@ func (database *database) measureTables() (int64, error) {
 }
 
 // checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.
-func (database *database) checkSpace() error {
-	if err := database.directory.CheckAvailableBytes(minCheckpointFreeBytes); err != nil {
+func (database *Database) checkSpace() error {
+	if err := database.Directory.CheckAvailableBytes(MinCheckpointFreeBytes); err != nil {
 		return err
 	}
-	return database.directory.ProbeSpace(indexProbeName, minCheckpointFreeBytes)
+	return database.Directory.ProbeSpace(indexProbeName, MinCheckpointFreeBytes)
 }
 
-func (database *database) writeTable(path string, writeChanges func(set setFunction)) error {
-	file, err := database.directory.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
+func (database *Database) writeTable(path string, writeChanges func(set SetFunction)) error {
+	file, err := database.Directory.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -349,7 +367,8 @@ func (database *database) writeTable(path string, writeChanges func(set setFunct
 	return errors.Join(err, writer.Close())
 }
 
-func (database *database) close() error {
+// Close closes Pebble. Later reads return blobstore.ErrUnavailable.
+func (database *Database) Close() error {
 	return database.runUntilFatal(func() error {
 		database.mutex.Lock()
 		opened := database.pebble
@@ -365,13 +384,18 @@ func (database *database) close() error {
 	})
 }
 
-// markCorruption adds errIndexCorrupt to the errors that a rebuild of the index resolves.
+// markCorruption adds ErrIndexCorrupt to the errors that a rebuild of the index resolves.
 func markCorruption(err error) error {
 	if errors.Is(err, badsector.ErrBadSector) { // It is not wrapped, because ErrCorrupt would blame a record.
-		return fmt.Errorf("%w: %s", errIndexCorrupt, err.Error())
+		return fmt.Errorf("%w: %s", ErrIndexCorrupt, err.Error())
 	}
 	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)) {
-		return fmt.Errorf("%w: %w", errIndexCorrupt, err)
+		return fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
 	}
 	return err
+}
+
+// IsTransient reports a failure that may end without a repair: a shortage or a stall.
+func IsTransient(failure error) bool {
+	return volumedir.IsShortage(failure) || errors.Is(failure, ErrIndexShortage) || errors.Is(failure, blobstore.ErrStalled)
 }

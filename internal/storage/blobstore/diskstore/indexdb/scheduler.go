@@ -1,4 +1,4 @@
-package diskstore
+package indexdb
 
 import (
 	"sync"
