@@ -162,7 +162,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store loads the newest value file", storeDirectory + "valuefile_table.go",
-			"file.generation > entry.current.generation", "file.generation <= entry.current.generation-1",
+			"file.Generation > entry.current.Generation", "file.Generation <= entry.current.Generation-1",
 			"TestReturningVolumeRevivesNoFileValue",
 		},
 	}

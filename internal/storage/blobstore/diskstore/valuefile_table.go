@@ -1,9 +1,11 @@
 package diskstore
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/valuefile"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -26,7 +29,7 @@ type fileValueTable struct {
 
 type fileValue struct {
 	writeMutex sync.Mutex // held while the files are written; precedes every other lock
-	current    valueFile
+	current    valuefile.File
 	// isSet means that this process has set current, so that no file of a returning volume replaces it.
 	isSet bool
 	// lastGeneration is the highest that was seen or used. A failed write may have reached a volume.
@@ -52,17 +55,17 @@ func (table *fileValueTable) getCopy(volume *volume, name string) *valueCopy {
 	return getOrAddEntry(volume.valueCopies, name)
 }
 
-func (table *fileValueTable) getCurrent(name string) valueFile {
+func (table *fileValueTable) getCurrent(name string) valuefile.File {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	return getOrAddEntry(table.values, name).current
 }
 
-func (table *fileValueTable) setCurrent(file valueFile) {
+func (table *fileValueTable) setCurrent(file valuefile.File) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.values[file.name].current = file
-	table.values[file.name].isSet = true
+	table.values[file.Name].current = file
+	table.values[file.Name].isSet = true
 }
 
 func (table *fileValueTable) listNames() []string {
@@ -88,13 +91,13 @@ func (table *fileValueTable) allocateGeneration(name string) uint64 {
 	return entry.lastGeneration
 }
 
-func (table *fileValueTable) mergeFile(volume *volume, file valueFile) {
-	table.getCopy(volume, file.name).generation.Store(file.generation)
+func (table *fileValueTable) mergeFile(volume *volume, file valuefile.File) {
+	table.getCopy(volume, file.Name).generation.Store(file.Generation)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	entry := getOrAddEntry(table.values, file.name)
-	entry.lastGeneration = max(entry.lastGeneration, file.generation)
-	if !entry.isSet && file.generation > entry.current.generation {
+	entry := getOrAddEntry(table.values, file.Name)
+	entry.lastGeneration = max(entry.lastGeneration, file.Generation)
+	if !entry.isSet && file.Generation > entry.current.Generation {
 		entry.current = file
 	}
 }
@@ -106,14 +109,14 @@ func (store *DiskStore) loadValueFiles(volume *volume) error {
 		return err
 	}
 	for _, fileName := range fileNames {
-		if strings.HasSuffix(fileName, valueFileSuffix+volumedir.TemporarySuffix) {
+		if strings.HasSuffix(fileName, valuefile.Suffix+volumedir.TemporarySuffix) {
 			_ = volume.RemoveFile(fileName) // A crash has left it. It only takes space, and the next write replaces it.
 		}
-		name, isValueFile := strings.CutSuffix(fileName, valueFileSuffix)
+		name, isValueFile := strings.CutSuffix(fileName, valuefile.Suffix)
 		if !isValueFile || !blobstore.HasOwnFile(name) {
 			continue
 		}
-		switch file, err := readValueFile(volume.Directory, name); {
+		switch file, err := valuefile.Read(volume.Directory, name); {
 		case err == nil:
 			store.fileValues.mergeFile(volume, file)
 		case volumedir.IsOutOfResources(err), errors.Is(err, blobstore.ErrForeign):
@@ -145,15 +148,15 @@ func (table *fileValueTable) selectTargets(name string, candidates []*volume) []
 
 // writeCopies writes file to all targets at once, and succeeds if one has fsynced it. A stalled target gets the last
 // write once it recovers.
-func (table *fileValueTable) writeCopies(file valueFile, targets []*volume) error {
-	encodeOnce := sync.OnceValue(file.encodeContent)
+func (table *fileValueTable) writeCopies(file valuefile.File, targets []*volume) error {
+	encodeOnce := sync.OnceValue(file.EncodeContent)
 	writeErrs, completions := make([]error, len(targets)), make([]<-chan struct{}, len(targets))
 	for index, volume := range targets {
-		stored := table.getCopy(volume, file.name)
+		stored := table.getCopy(volume, file.Name)
 		completions[index] = stored.writer.Submit(func() {
-			writeErrs[index] = volume.writeValueFile(file.name, encodeOnce())
+			writeErrs[index] = volume.writeValueFile(file.Name, encodeOnce())
 			if writeErrs[index] == nil {
-				stored.generation.Store(file.generation)
+				stored.generation.Store(file.Generation)
 			}
 		})
 	}
@@ -176,7 +179,7 @@ func (store *DiskStore) getFileValue(name string) []byte {
 	if value := store.state.document.Load().Values[name]; value != nil {
 		return value
 	}
-	if value := store.fileValues.getCurrent(name).value; len(value) > 0 {
+	if value := store.fileValues.getCurrent(name).Value; len(value) > 0 {
 		return value
 	}
 	return nil
@@ -184,10 +187,10 @@ func (store *DiskStore) getFileValue(name string) []byte {
 
 // setFileValueLocked needs lockValue.
 func (store *DiskStore) setFileValueLocked(name string, value []byte) error {
-	if len(value) > maxFileValueBytes {
-		return fmt.Errorf("%w: sizeBytes=%d maxSizeBytes=%d", blobstore.ErrInvalid, len(value), maxFileValueBytes)
+	if len(value) > valuefile.MaxValueBytes {
+		return fmt.Errorf("%w: sizeBytes=%d maxSizeBytes=%d", blobstore.ErrInvalid, len(value), valuefile.MaxValueBytes)
 	}
-	if err := store.writeFileValue(valueFile{name, store.fileValues.allocateGeneration(name), slices.Clone(value)}); err != nil {
+	if err := store.writeFileValue(valuefile.File{Name: name, Generation: store.fileValues.allocateGeneration(name), Value: slices.Clone(value)}); err != nil {
 		return err
 	}
 	if store.state.document.Load().Values[name] == nil {
@@ -197,14 +200,14 @@ func (store *DiskStore) setFileValueLocked(name string, value []byte) error {
 }
 
 // writeFileValue makes file current once a volume has it.
-func (store *DiskStore) writeFileValue(file valueFile) error {
+func (store *DiskStore) writeFileValue(file valuefile.File) error {
 	set, err := store.getVolumes()
 	if err != nil {
 		return err
 	}
 	err = errNoVolume
 	for candidates := set.listHealthy(); len(candidates) > 0; {
-		targets := slices.Clone(store.fileValues.selectTargets(file.name, candidates))
+		targets := slices.Clone(store.fileValues.selectTargets(file.Name, candidates))
 		err = store.fileValues.writeCopies(file, targets)
 		if err == nil {
 			store.fileValues.setCurrent(file)
@@ -222,9 +225,26 @@ func (store *DiskStore) repairValueFiles() {
 		unlock := table.lockValue(name)
 		file := table.getCurrent(name)
 		targets := slices.DeleteFunc(store.volumes.Load().listHealthy(), func(volume *volume) bool {
-			return file.generation == 0 || table.getCopy(volume, name).generation.Load() == file.generation
+			return file.Generation == 0 || table.getCopy(volume, name).generation.Load() == file.Generation
 		})
 		_ = table.writeCopies(file, targets) // The next write of the value, or the next start, repeats it.
 		unlock()
 	}
+}
+
+// writeValueFile returns the errors of Store. Values can wait, so they leave the last space of a disk to deletes.
+func (volume *volume) writeValueFile(name string, content []byte) error {
+	return volume.handleError(volume.runInterruptibly(func() error {
+		if err := volume.CheckAvailableBytes(int64(len(content)) + volume.getTombstoneHeadroomBytes()); err != nil {
+			return fmt.Errorf("directory=%q: %w: %w", volume.Path, blobstore.ErrFull, err)
+		}
+		if err := volume.CheckExists(volumedir.IdentityFileName); err != nil { // A wiped directory stays untouched.
+			return err
+		}
+		return volume.ReplaceFile(name+valuefile.Suffix, func(writer io.Writer) error {
+			// vfs.File.Write may modify its argument, and the volumes share content.
+			_, err := io.CopyN(writer, bytes.NewReader(content), int64(len(content)))
+			return err
+		})
+	}))
 }
