@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 var errClosed = fmt.Errorf("store is closed: %w", blobstore.ErrUnavailable)
@@ -37,7 +38,7 @@ type DiskStore struct {
 	locks      *videoLocks
 	state      nodeState
 	fileValues fileValueTable
-	reserve    reserveArbiter
+	reserve    reserve.Arbiter
 
 	reclamationTimedOutAt atomic.Pointer[time.Time] // see retryTombstones
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 // HasOpeningVolume reports whether a volume that was late at the start is still absent from ListHealthyDirectories.
@@ -21,9 +22,9 @@ func (store *DiskStore) ReserveFileBytes(directory string, byteCount int64, exis
 	if err != nil {
 		return nil, err
 	}
-	freeBytes := free.replicaBytes / 2
+	freeBytes := free.ReplicaBytes / 2
 	if exists {
-		freeBytes = unlimitedBytes
+		freeBytes = reserve.UnlimitedBytes
 	}
 	if !volume.space.admitBytes(byteCount, freeBytes) {
 		return nil, fmt.Errorf("%w: sizeBytes=%d", blobstore.ErrFull, byteCount)
@@ -35,23 +36,23 @@ func (store *DiskStore) ReserveFileBytes(directory string, byteCount int64, exis
 // deletes need. That happens to reserved bytes if another program fills the file system.
 func (store *DiskStore) CheckFileBytes(directory string, byteCount int64) error {
 	_, free, err := store.measureDirectory(directory)
-	if err == nil && byteCount > free.unreservedBytes {
+	if err == nil && byteCount > free.UnreservedBytes {
 		err = fmt.Errorf("%w: sizeBytes=%d", blobstore.ErrFull, byteCount)
 	}
 	return err
 }
 
 // measureDirectory fails unless the volume at directory accepts writes.
-func (store *DiskStore) measureDirectory(directory string) (*volume, freeSpace, error) {
+func (store *DiskStore) measureDirectory(directory string) (*volume, reserve.FreeSpace, error) {
 	set := store.volumes.Load()
 	for _, volume := range set.listHealthy() {
 		if volume.Path != directory {
 			continue
 		}
 		if err := volume.monitor.CheckWrites(); err != nil {
-			return nil, freeSpace{}, err
+			return nil, reserve.FreeSpace{}, err
 		}
 		return volume, set.measureFreeSpace(volume), nil
 	}
-	return nil, freeSpace{}, fmt.Errorf("%w: the volume is not serving", blobstore.ErrUnavailable)
+	return nil, reserve.FreeSpace{}, fmt.Errorf("%w: the volume is not serving", blobstore.ErrUnavailable)
 }

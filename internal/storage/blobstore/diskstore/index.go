@@ -14,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 // maxResidentEntryCount is the size up to which the indexes of one disk class are also kept in memory,
@@ -50,7 +51,7 @@ type index struct {
 	// hasUnscannedGap is set until the scan after a gap in the log has succeeded. A checkpoint may take that gap out of
 	// the tail, so it stores this as NeedsReconciliation.
 	hasUnscannedGap atomic.Bool
-	journalGrant    journalGrant
+	journalGrant    reserve.JournalGrant
 
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint

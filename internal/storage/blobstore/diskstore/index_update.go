@@ -76,7 +76,7 @@ func (index *index) replaceEntry(id *videoid.ID, old, updated indexdb.Locations)
 	} else if removed, hadReplica := old.FindRecord(blobstore.KindReplica, 0); hadReplica {
 		delete(index.replicas, *id)
 		if id.GetMediaType() == videoid.MediaTypeS3Journal {
-			index.journalGrant.addBytes(-removed.GetSegmentBytes() - removed.GetBlobBytes())
+			index.journalGrant.AddBytes(-removed.GetSegmentBytes() - removed.GetBlobBytes())
 		}
 	}
 	group := index.getOrAddGroup(id.GetGroup())

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 const (
@@ -123,7 +125,7 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	if timer.tailStartedAt.IsZero() {
 		timer.tailStartedAt = now
 	}
-	isShortOfSpace := store.volumes.Load().measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes.Load())
+	isShortOfSpace := store.volumes.Load().measureFreeSpace(volume).UnreservedBytes < reserve.GetReserveBytes(volume.space.limitBytes.Load())
 	isIdle, tailDelay := now.Sub(timer.lastActivityAt) >= idleDelay, time.Duration(timer.tailDelay.Load())
 	if !isIdle && !isShortOfSpace {
 		tailDelay *= busyTailFactor

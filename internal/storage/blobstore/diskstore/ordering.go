@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 // The fragments of an inventory bucket arrive hours apart, so a repair would seek for each. A hard disk therefore appends
@@ -126,8 +127,8 @@ func (store *DiskStore) hasSpaceForOrdering(volume *volume) bool {
 	if volume.space.ballast.isReleased.Load() || volume.space.getSegmentBytes() < maxOrderingStepBytes {
 		return false
 	}
-	freeBytes := store.volumes.Load().measureFreeSpace(volume).unreservedBytes
-	return freeBytes >= getReserveBytes(volume.space.limitBytes.Load())+maxOrderingStepBytes
+	freeBytes := store.volumes.Load().measureFreeSpace(volume).UnreservedBytes
+	return freeBytes >= reserve.GetReserveBytes(volume.space.limitBytes.Load())+maxOrderingStepBytes
 }
 
 func (ordering *logOrdering) startPass(index *index) {

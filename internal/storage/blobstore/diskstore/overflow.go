@@ -26,8 +26,8 @@ func (store *DiskStore) returnOverflow(target *volume) error {
 	}
 	set, movedBytes := store.volumes.Load(), int64(0)
 	for _, source := range set.listHealthy() {
-		deficitBytes := -set.measureFreeSpace(source).replicaBytes
-		if source.Class == classFast || deficitBytes <= 0 || set.measureFreeSpace(target).replicaBytes <= 0 {
+		deficitBytes := -set.measureFreeSpace(source).ReplicaBytes
+		if source.Class == classFast || deficitBytes <= 0 || set.measureFreeSpace(target).ReplicaBytes <= 0 {
 			continue
 		}
 		ids := source.index.appendReplicaIDs(nil) // in random order
@@ -53,7 +53,7 @@ func (store *DiskStore) moveReplica(id videoid.ID, source, target *volume) (move
 	entry, err := source.appendEntry(nil, &id)
 	record, isFound := entry.FindRecord(blobstore.KindReplica, 0)
 	payloadBytes := int64(record.PayloadBytes)
-	freeBytes := store.volumes.Load().measureFreeSpace(target).replicaBytes - target.space.pendingBytes.Load()
+	freeBytes := store.volumes.Load().measureFreeSpace(target).ReplicaBytes - target.space.pendingBytes.Load()
 	if err != nil || !isFound || record.Profile != 0 || logformat.GetStoredBytes(payloadBytes) > freeBytes { // A link record has no profile.
 		return 0, err
 	}

@@ -1,5 +1,7 @@
 package diskstore
 
+import "github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
+
 // overfullState records that a capacity volume of set has failed, and that the others lacked the space to replace it.
 // Dropped records do not end it, because the slots that leave would otherwise free the space for their own return.
 type overfullState struct {
@@ -39,7 +41,7 @@ func (store *DiskStore) CanStoreFragments() bool {
 		isFull = isFull && set.isVolumeFull(volume)
 		hasMostlyRecords = hasMostlyRecords && volume.index.getUsage().liveBytes > limitBytes*3/4
 		externalBytes += set.measureExternalBytes(volume)
-		reserveBytes += getReserveBytes(limitBytes)
+		reserveBytes += reserve.GetReserveBytes(limitBytes)
 	}
 	if isFull {
 		state = &overfullState{set: set, isPermanent: hasMostlyRecords, minExternalBytes: externalBytes - reserveBytes}
@@ -53,7 +55,7 @@ func (store *DiskStore) CanStoreFragments() bool {
 // isVolumeFull reports false if reclamation and demotion can free a quarter of the volume.
 func (set *volumeSet) isVolumeFull(volume *volume) bool {
 	usage, limitBytes := volume.index.getUsage(), volume.space.limitBytes.Load()
-	if set.measureFreeSpace(volume).unreservedBytes >= getReserveBytes(limitBytes) {
+	if set.measureFreeSpace(volume).UnreservedBytes >= reserve.GetReserveBytes(limitBytes) {
 		return false
 	}
 	diskBytes := volume.measureAvailableBytes()

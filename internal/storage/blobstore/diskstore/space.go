@@ -2,7 +2,6 @@ package diskstore
 
 import (
 	"cmp"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,16 +9,14 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 const (
 	minSegmentBytes = 64 << 10
 	maxSegmentBytes = 256 << 20
-	maxReserveBytes = 1 << 30
 	// replicaBytesPerFragmentByte is the least ratio over all stripe widths: six replicas against a stripe of 3.0.
 	replicaBytesPerFragmentByte = 2
-	// unlimitedBytes stands for a file system that does not report its size.
-	unlimitedBytes = math.MaxInt64 >> 16
 	// A file system with minCachedFreeBytes available is not measured again for usageCacheDuration. If another
 	// program fills it meanwhile, writes fail with ErrFull all the same.
 	minCachedFreeBytes = 8 << 30
@@ -42,46 +39,9 @@ type diskUsage struct {
 	measuredAt                 time.Time
 }
 
-func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/16, maxReserveBytes) }
-
 // GetSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.
 func (budget *spaceBudget) getSegmentBytes() int64 {
-	return min(max(getReserveBytes(budget.limitBytes.Load())/4, minSegmentBytes), maxSegmentBytes)
-}
-
-// freeSpace is what a volume can accept before pending writes. A negative value is a deficit.
-// Commit markers, tombstones, drops, compaction and checkpoints may use the reserve, down to the limits of headroom.go.
-type freeSpace struct {
-	unreservedBytes int64
-	replicaBytes    int64 // unreservedBytes less the space that demotion needs
-	fragmentBytes   int64 // unreservedBytes plus a quarter of the reserve
-	grantedBytes    int64 // unreservedBytes plus three quarters, for a fragment that reserveArbiter has selected
-	// journalBytes is unreservedBytes plus half of the reserve, for a replica of the S3 journal. An S3 delete frees
-	// nothing until its segment is stored. journalGrant lowers it.
-	journalBytes int64
-}
-
-// divideSpace applies to a limit or to a file system, in which the demotion of the node's replicas would
-// write demotionBytes of fragments. That many may come from the reserve, because only a demotion frees a
-// replica, and other files, other nodes or the replicas of release 0.1.0 may have taken their space.
-func divideSpace(totalBytes, availableBytes, demotionBytes int64) freeSpace {
-	reserveBytes := getReserveBytes(totalBytes)
-	unreservedBytes := availableBytes - reserveBytes
-	return freeSpace{
-		unreservedBytes: unreservedBytes,
-		replicaBytes:    unreservedBytes - demotionBytes,
-		fragmentBytes:   unreservedBytes + min(demotionBytes, reserveBytes/4),
-		grantedBytes:    unreservedBytes + min(demotionBytes, reserveBytes*3/4),
-		journalBytes:    unreservedBytes + reserveBytes/2,
-	}
-}
-
-func (free freeSpace) intersect(other freeSpace) freeSpace {
-	return freeSpace{
-		min(free.unreservedBytes, other.unreservedBytes), min(free.replicaBytes, other.replicaBytes),
-		min(free.fragmentBytes, other.fragmentBytes), min(free.grantedBytes, other.grantedBytes),
-		min(free.journalBytes, other.journalBytes),
-	}
+	return min(max(reserve.GetReserveBytes(budget.limitBytes.Load())/4, minSegmentBytes), maxSegmentBytes)
 }
 
 // measureDisk ignores errors: a write reports them, and MemFS has no size.
@@ -91,7 +51,7 @@ func (volume *volume) measureDisk() (totalBytes, availableBytes int64) {
 	}
 	usage, err := volume.FileSystem.GetDiskUsage(volume.Path)
 	if err != nil {
-		return unlimitedBytes, unlimitedBytes
+		return reserve.UnlimitedBytes, reserve.UnlimitedBytes
 	}
 	volume.updateLimit(int64(usage.TotalBytes))
 	var cached *diskUsage
@@ -137,38 +97,22 @@ func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64
 
 // measureFileSystem returns the free space of the file system of target, which other programs and volumes may
 // share.
-func (set *volumeSet) measureFileSystem(target *volume) freeSpace {
+func (set *volumeSet) measureFileSystem(target *volume) reserve.FreeSpace {
 	totalBytes, availableBytes := target.measureDisk()
 	if target.space.ballast.isReleased.Load() { // statfs does not know every quota.
 		availableBytes = 0
 	}
-	return divideSpace(totalBytes, availableBytes, set.estimateDemotionBytes(func(other *volume) bool { return other.space.device == target.space.device }))
+	return reserve.DivideSpace(totalBytes, availableBytes, set.estimateDemotionBytes(func(other *volume) bool { return other.space.device == target.space.device }))
 }
 
 // measureFreeSpace applies both the limit of target and the free space of its file system.
-func (set *volumeSet) measureFreeSpace(target *volume) freeSpace {
+func (set *volumeSet) measureFreeSpace(target *volume) reserve.FreeSpace {
 	demotionBytes := set.estimateDemotionBytes(func(other *volume) bool { return other == target })
 	fileSystemSpace := set.measureFileSystem(target)
 	limitBytes := target.space.limitBytes.Load()
-	free := divideSpace(limitBytes, limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).intersect(fileSystemSpace)
-	free.journalBytes = min(free.journalBytes, target.index.journalGrant.limitBytes(free.replicaBytes, getReserveBytes(limitBytes)))
+	free := reserve.DivideSpace(limitBytes, limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).Intersect(fileSystemSpace)
+	free.JournalBytes = min(free.JournalBytes, target.index.journalGrant.LimitBytes(free.ReplicaBytes, reserve.GetReserveBytes(limitBytes)))
 	return free
-}
-
-// getFreeBytes returns the bytes up to which records of a kind are admitted. hasGrant admits more from the reserve.
-func (free freeSpace) getFreeBytes(kind blobstore.Kind, hasGrant bool) int64 {
-	switch {
-	case kind == blobstore.KindReplica && hasGrant:
-		return free.journalBytes
-	case kind == blobstore.KindReplica:
-		return free.replicaBytes
-	case kind == blobstore.KindFragment && hasGrant:
-		return free.grantedBytes
-	case kind == blobstore.KindFragment:
-		return free.fragmentBytes
-	default:
-		return unlimitedBytes
-	}
 }
 
 // admitBytes adds to pendingBytes if the sum fits into freeBytes. The caller subtracts it again.

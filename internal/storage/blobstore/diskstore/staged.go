@@ -47,7 +47,7 @@ type blobWriter struct {
 	unsyncedBytes int
 	syncErr       error // Permanent, because a failed fsync may have lost pages that the next one does not report.
 	writesInline  bool  // on the caller's goroutine
-	hasGrant      bool  // that of freeSpace.getFreeBytes
+	hasGrant      bool  // that of FreeSpace.GetFreeBytes
 }
 
 // StageReplica implements blobstore.Store.
@@ -89,7 +89,7 @@ func (store *DiskStore) createBlob(excluded *volume, requiredBytes int64, hasGra
 			continue
 		}
 		err = blobstore.ErrFull
-		freeBytes := set.measureFreeSpace(volume).getFreeBytes(blobstore.KindReplica, hasGrant) - volume.space.pendingBytes.Load()
+		freeBytes := set.measureFreeSpace(volume).GetFreeBytes(blobstore.KindReplica, hasGrant) - volume.space.pendingBytes.Load()
 		if volume != excluded && freeBytes > chosenFreeBytes {
 			chosen, chosenFreeBytes = volume, freeBytes
 		}
@@ -117,7 +117,7 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 	if err := cmp.Or(volume.checkHealthy(), volume.checkWritable(), writer.syncErr); err != nil {
 		return err
 	}
-	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).getFreeBytes(blobstore.KindReplica, writer.hasGrant)) {
+	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).GetFreeBytes(blobstore.KindReplica, writer.hasGrant)) {
 		return fmt.Errorf("directory=%q: %w", volume.Path, blobstore.ErrFull)
 	}
 	writer.pendingBytes += storedBytes
@@ -273,7 +273,7 @@ func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 		})
 	}
 	if err == nil && staged.blob.hasGrant {
-		staged.blob.volume.index.journalGrant.addBytes(staged.blob.pendingBytes)
+		staged.blob.volume.index.journalGrant.AddBytes(staged.blob.pendingBytes)
 	}
 	if staged.isAborted.Store(true); !errors.Is(err, blobstore.ErrFull) {
 		staged.blob.close(err != nil)

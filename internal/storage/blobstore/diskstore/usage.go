@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 )
 
 // GetUsage implements blobstore.Store. Failed volumes contribute no bytes, and AllocatedBytes excludes the index.
@@ -38,7 +39,7 @@ func (set *volumeSet) measureClass(volumes []*volume) (class blobstore.ClassUsag
 
 		totalBytes, _ := volume.measureDisk()
 		free := set.measureFreeSpace(volume)
-		class.MaxReplicaBytes = max(class.MaxReplicaBytes, free.replicaBytes-pendingBytes)
+		class.MaxReplicaBytes = max(class.MaxReplicaBytes, free.ReplicaBytes-pendingBytes)
 		counted := countedByDevice[volume.space.device]
 		counted.limitBytes = min(counted.limitBytes+volume.space.limitBytes.Load(), totalBytes)
 		counted.volumeBytes += max(0, volume.getAvailableBytes(free)-pendingBytes)
@@ -53,9 +54,9 @@ func (set *volumeSet) measureClass(volumes []*volume) (class blobstore.ClassUsag
 }
 
 // getAvailableBytes returns the space for the payloads of the volume's own class.
-func (volume *volume) getAvailableBytes(free freeSpace) int64 {
+func (volume *volume) getAvailableBytes(free reserve.FreeSpace) int64 {
 	if volume.Class == classFast {
-		return max(0, free.replicaBytes)
+		return max(0, free.ReplicaBytes)
 	}
-	return max(0, free.unreservedBytes)
+	return max(0, free.UnreservedBytes)
 }

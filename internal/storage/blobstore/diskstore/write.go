@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/indexdb"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/logformat"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/reserve"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/diskstore/volumedir"
 )
 
@@ -61,7 +62,7 @@ type putBatch struct {
 	errs      []error // per record
 	isInPlace bool    // see inplace.go
 
-	freeSpaces    []*freeSpace // per volume, measured on first use
+	freeSpaces    []*reserve.FreeSpace // per volume, measured on first use
 	verifiedFiles map[*volume]verifiedFiles
 	planned       []plannedPut
 	failed        []int
@@ -84,7 +85,7 @@ type plannedPut struct {
 
 // putRecords stores records[index] for each of indexes, and returns those whose commit failed.
 func (batch *putBatch) putRecords(records []blobstore.Record, indexes []int) (failed []int) {
-	batch.freeSpaces, batch.planned = make([]*freeSpace, len(batch.volumes)), make([]plannedPut, 0, len(indexes))
+	batch.freeSpaces, batch.planned = make([]*reserve.FreeSpace, len(batch.volumes)), make([]plannedPut, 0, len(indexes))
 	for position, index := range indexes {
 		batch.errs[index] = batch.planRecord(batch.videos[position], &records[index], index)
 	}
@@ -157,13 +158,13 @@ func (batch *putBatch) planRecord(video *videoState, record *blobstore.Record, r
 	volumeIndex, err := batch.admitRecord(&newHeader, requiredVolumeIndex, false)
 	if record.Kind == blobstore.KindFragment && errors.Is(err, blobstore.ErrFull) {
 		batch.requestOverflowReturn()
-		if batch.store.reserve.requestGrant(record.ID, time.Now()) {
+		if batch.store.reserve.RequestGrant(record.ID, time.Now()) {
 			volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true)
 		}
 	}
 	if record.Kind == blobstore.KindReplica && errors.Is(err, blobstore.ErrFull) && record.ID.GetMediaType() == videoid.MediaTypeS3Journal {
 		if volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true); err == nil {
-			batch.volumes[volumeIndex].index.journalGrant.addBytes(newHeader.GetRecordBytes())
+			batch.volumes[volumeIndex].index.journalGrant.AddBytes(newHeader.GetRecordBytes())
 		}
 	}
 	if err != nil {
@@ -227,7 +228,7 @@ func (batch *putBatch) admitRecord(record *logformat.Header, requiredVolumeIndex
 		case !volume.isHealthy():
 		case volume.checkWritable() != nil:
 			err = cmp.Or(volume.checkWritable(), err)
-		case volume.space.admitBytes(record.GetRecordBytes(), batch.getFreeSpace(volumeIndex).getFreeBytes(record.Kind, hasGrant)):
+		case volume.space.admitBytes(record.GetRecordBytes(), batch.getFreeSpace(volumeIndex).GetFreeBytes(record.Kind, hasGrant)):
 			return volumeIndex, nil
 		default:
 			err = blobstore.ErrFull
@@ -236,7 +237,7 @@ func (batch *putBatch) admitRecord(record *logformat.Header, requiredVolumeIndex
 	return -1, err
 }
 
-func (batch *putBatch) getFreeSpace(volumeIndex int) *freeSpace {
+func (batch *putBatch) getFreeSpace(volumeIndex int) *reserve.FreeSpace {
 	if batch.freeSpaces[volumeIndex] == nil {
 		batch.freeSpaces[volumeIndex] = new(batch.measureFreeSpace(batch.volumes[volumeIndex]))
 	}

@@ -1,13 +1,13 @@
-package diskstore
+package reserve
 
 import "sync/atomic"
 
-// journalGrant counts the growth of a volume's replicas of the S3 journal since it last had space for another replica.
+// JournalGrant counts the growth of a volume's replicas of the S3 journal since it last had space for another replica.
 // That is the part of its deficit which the journal has caused. It is never negative, and is not persisted.
-type journalGrant struct{ usedBytes atomic.Int64 }
+type JournalGrant struct{ usedBytes atomic.Int64 }
 
-// addBytes takes a negative byteCount for a replica that is deleted or released.
-func (grant *journalGrant) addBytes(byteCount int64) {
+// AddBytes takes a negative byteCount for a replica that is deleted or released.
+func (grant *JournalGrant) AddBytes(byteCount int64) {
 	for {
 		usedBytes := grant.usedBytes.Load()
 		if grant.usedBytes.CompareAndSwap(usedBytes, max(0, usedBytes+byteCount)) {
@@ -16,9 +16,9 @@ func (grant *journalGrant) addBytes(byteCount int64) {
 	}
 }
 
-// limitBytes returns half of reserveBytes, less the part of a deficit in replicaBytes that the journal has caused, so
+// LimitBytes returns half of reserveBytes, less the part of a deficit in ReplicaBytes that the journal has caused, so
 // that the journal leaves the rest of the space for demotion. It resets the count if there is no deficit.
-func (grant *journalGrant) limitBytes(replicaBytes, reserveBytes int64) int64 {
+func (grant *JournalGrant) LimitBytes(replicaBytes, reserveBytes int64) int64 {
 	if replicaBytes >= 0 && grant.usedBytes.Load() != 0 {
 		grant.usedBytes.Store(0)
 	}

@@ -1,6 +1,7 @@
-package diskstore
+package reserve
 
 import (
+	"bytes"
 	"cmp"
 	"sync"
 	"time"
@@ -19,19 +20,19 @@ const (
 	maxCandidateAge = time.Minute
 )
 
-// reserveArbiter selects the videos whose fragments may use the last part of the reserve.
-type reserveArbiter struct {
+// Arbiter selects the videos whose fragments may use the last part of the reserve.
+type Arbiter struct {
 	mutex     sync.Mutex
 	candidate videoid.ID // the smallest video refused since the last grant
 	refusedAt time.Time  // zero without a candidate
 }
 
-// requestGrant records that a fragment of id lacks space. It reports true for a retry of the candidate:
+// RequestGrant records that a fragment of id lacks space. It reports true for a retry of the candidate:
 // the other waiting videos have been attempted since its refusal, and none of them was smaller.
-func (arbiter *reserveArbiter) requestGrant(id videoid.ID, now time.Time) (isGranted bool) {
+func (arbiter *Arbiter) RequestGrant(id videoid.ID, now time.Time) (isGranted bool) {
 	arbiter.mutex.Lock()
 	defer arbiter.mutex.Unlock()
-	order := cmp.Or(cmp.Compare(id.GetSizeBytes(), arbiter.candidate.GetSizeBytes()), compareIDs(&id, &arbiter.candidate))
+	order := cmp.Or(cmp.Compare(id.GetSizeBytes(), arbiter.candidate.GetSizeBytes()), bytes.Compare(id[:], arbiter.candidate[:]))
 	switch age := now.Sub(arbiter.refusedAt); {
 	case order < 0 || age > maxCandidateAge:
 		arbiter.candidate, arbiter.refusedAt = id, now
