@@ -12,6 +12,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 | Stray, surplus, refill, wave | Misplaced, over-replicated, backfill, bulk demotion |
 | Delete, before blocks and retentions | Purge, or a delete with `delete.retention = 0s` |
 | Packages `holder`, `migration`, `demand`, `history`, `wakeup` | `localstore`, `replicate` and `tiering`, `heatreport`, `checker`, `scheduling` |
+| Package `blobstore`, as the implementation on disks | `blobstore/diskstore` and its subpackages |
 
 ## Durability and deletion
 
@@ -124,6 +125,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Repair rounds and deletion probes that cost by what changed](idle-repair.md)
 - [Finding differing videos by set reconciliation](set-reconciliation.md)
 - [What the store's reads and writes cost](store-costs.md)
+- [Splitting the store and the S3 index into packages](package-split.md)
 
 ## Operations
 
@@ -137,6 +139,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One history for the S3 index](s3-index-histories.md)
 - [Checksums in the S3 index](s3-index-checksums.md)
 - [The speed of the S3 index](s3-index-speed.md)
+- [Three S3 caveats without a safe default](s3-safe-defaults.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Resumable uploads, their callbacks and the keys of upload URLs](resumable-uploads.md)
 - [Control plane](control-plane.md)
