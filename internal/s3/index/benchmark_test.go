@@ -117,7 +117,8 @@ func (f *fixture) preloadNames(nameCount int) {
 func (f *fixture) buildBenchmarkObject() model.Object {
 	const sizeBytes = 8 << 20
 	return model.Object{
-		Summary: model.Summary{SizeBytes: sizeBytes, ETag: fmt.Sprintf("%034d", 0), Checksum: model.Checksum{Algorithm: "CRC64NVME", Type: "FULL_OBJECT", Value: "AAAAAAAAAAA="}},
+		Summary: model.Summary{SizeBytes: sizeBytes, ETag: fmt.Sprintf("%034d", 0),
+			Checksum: model.Checksum{Algorithm: "CRC64NVME", Type: "FULL_OBJECT", Value: "AAAAAAAAAAA="}},
 		Content: model.Content{
 			Headers: map[string]string{"Content-Type": "video/mp4"},
 			Extents: []model.Extent{{VideoID: f.videos.IssueID(videoid.ContentTypeS3Extent, sizeBytes), SizeBytes: sizeBytes}},

@@ -93,14 +93,14 @@ func (c *rowCache) isUnchangedSince(rowKey string, version rowVersion) bool {
 	return version.databaseID == c.databaseID && version.sequence >= max(c.forgottenSequence, c.invalidations[rowKey].sequence)
 }
 
-// AddObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
+// addObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
 func (c *rowCache) addObject(objectRow format.Row, object *model.Object, version rowVersion) {
 	if c.isCurrent(version) {
 		c.objects.AddObject(objectRow, object)
 	}
 }
 
-// getAcknowledgementTime returns when no gateway can serve a state of RowKeys from before c.applied.
+// getAcknowledgementTime returns when no gateway can serve a state of rowKeys from before c.applied.
 // It covers earlier batches too, because a response also reveals those: a PUT after a DELETE, or a retry.
 func (c *rowCache) getAcknowledgementTime(rowKeys []string) time.Time {
 	latest := c.resetAt

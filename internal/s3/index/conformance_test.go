@@ -72,7 +72,8 @@ func TestSQLiteConformance(t *testing.T) {
 func testObjects(t testing.TB, f *fixture) {
 	const key = "a\x00\xff/../'é ?"
 	expected := model.Object{
-		Summary: model.Summary{SizeBytes: 2, ETag: `"e"`, StorageClass: "STANDARD_IA", Checksum: model.Checksum{Algorithm: "CRC32", Type: "FULL_OBJECT", Value: "AAAA"}},
+		Summary: model.Summary{SizeBytes: 2, ETag: `"e"`, StorageClass: "STANDARD_IA",
+			Checksum: model.Checksum{Algorithm: "CRC32", Type: "FULL_OBJECT", Value: "AAAA"}},
 		Content: model.Content{
 			Headers:  map[string]string{"Content-Type": "text/plain"},
 			Metadata: map[string]string{"name": "\xfe"},

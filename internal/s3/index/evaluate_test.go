@@ -84,7 +84,8 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 		generator.lastSequence = state.Applied.Sequence
 		for responseIndex, answer := range actual.Outcome.Responses {
 			if creation := submissions[responseIndex].Request.CreateUpload; answer.Result.UploadID != "" {
-				generator.uploadNames = append(generator.uploadNames, model.UploadName{Bucket: creation.Bucket, Key: creation.Upload.Key, UploadID: answer.Result.UploadID})
+				generator.uploadNames = append(generator.uploadNames,
+					model.UploadName{Bucket: creation.Bucket, Key: creation.Upload.Key, UploadID: answer.Result.UploadID})
 			}
 		}
 		whole = recountRows(t, database)
@@ -116,7 +117,8 @@ func TestLateRequestIsRefused(t *testing.T) {
 	object := uploadObject(indextest.NewStore(), "text")
 	now := time.Now()
 	submissions := []format.Submission{{Deadline: now, Request: model.Request{PutObject: &model.PutObject{Object: object}}}}
-	evaluated, err := evaluator.EvaluateBatch(evaluator.Snapshot{}, submissions, headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second)).getEvaluationParameters())
+	state := headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second))
+	evaluated, err := evaluator.EvaluateBatch(evaluator.Snapshot{}, submissions, state.getEvaluationParameters())
 	requireSuccess(t, err)
 	requireEqual(t, "refusal", evaluated.Outcome.Responses[0].Refusal, model.ErrDeadlinePassed)
 	requireEqual(t, "unusedVideoIDs", evaluated.Changes.UnusedVideoIDs, []string{object.Extents[0].VideoID})

@@ -80,7 +80,8 @@ func (s *schema1Index) requireAppliedRows(t testing.TB) *fixture {
 	requireEqual(t, "secret", accessKey.Secret, "secret")
 	uploads, err := f.ListUploads(t.Context(), testBucket, ListQuery{Limit: 1})
 	requireSuccess(t, err)
-	f.submitRequest(buildCompletion(model.UploadName{Bucket: testBucket, Key: "upload", UploadID: uploads.Entries[0].Value.ID}, model.CompletedPart{Number: 1, ETag: "part"}), nil)
+	f.submitRequest(buildCompletion(model.UploadName{Bucket: testBucket, Key: "upload", UploadID: uploads.Entries[0].Value.ID},
+		model.CompletedPart{Number: 1, ETag: "part"}), nil)
 	f.requireText("upload", "part")
 	return f
 }

@@ -120,7 +120,7 @@ func readVersionedRow(
 	return storedRow, version, err
 }
 
-// loadRows adds the rows of RowKeys to rows, also the absent ones. It skips the keys that rows already has.
+// loadRows adds the rows of rowKeys to rows, also the absent ones. It skips the keys that rows already has.
 func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]format.Row) error {
 	var arguments []any
 	for _, rowKey := range rowKeys {

@@ -237,7 +237,7 @@ func (s *simulation) writeKey(ctx context.Context, random *rand.Rand) {
 	switch random.IntN(4) {
 	case 0, 1:
 		object := uploadObject(s.videos, fmt.Sprint(random.Uint64()))
-		request = model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: object, Condition: model.Condition{IfAbsent: random.IntN(4) == 0}, Source: nil}}
+		request = model.Request{PutObject: &model.PutObject{Bucket: testBucket, Key: key, Object: object, Condition: model.Condition{IfAbsent: random.IntN(4) == 0}}}
 	case 2:
 		sourceKey := drawKey(random)
 		source, err := gateway.Lookup(ctx, testBucket, sourceKey)

@@ -67,7 +67,7 @@ func readVerifiedObjectCount(ctx context.Context, q sqldb.Querier, bucketID int6
 	return usage.ObjectCount, err
 }
 
-// verifyReferenceCounts checks that each extent of the rows of RowKeys has a count. If damage has hidden one, a copy
+// verifyReferenceCounts checks that each extent of the rows of rowKeys has a count. If damage has hidden one, a copy
 // would start a new count, and the deletion of that copy would release a video that its source still needs.
 func verifyReferenceCounts(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[string]format.Row) error {
 	var videoIDs []string

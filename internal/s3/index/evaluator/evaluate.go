@@ -42,7 +42,7 @@ type evaluation struct {
 	responses    []format.Response
 	writtenRows  map[string]format.Row
 	writtenBytes int
-	// ObjectCounts includes the effect of writtenRows.
+	// objectCounts includes the effect of writtenRows.
 	objectCounts map[int64]int64
 	// partKeys maps a result of EncodePartPrefix to the parts that are in the snapshot or were written.
 	partKeys    map[string][]string

@@ -21,7 +21,7 @@ const CacheEntryOverheadBytes = 896
 //
 // Eviction follows the CLOCK algorithm: a hit only sets isReferenced, which spares the entry once.
 type Cache struct {
-	// entriesByName maps an Name to the same *cachedObject as evictionOrder maps its row's key.
+	// entriesByName maps a Name to the same *cachedObject as evictionOrder maps its row's key.
 	entriesByName sync.Map
 	evictionOrder *simplelru.LRU[string, *cachedObject]
 	sizeBytes     int

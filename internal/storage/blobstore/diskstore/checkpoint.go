@@ -21,7 +21,7 @@ import (
 //	'e' group(4)        count(4) of abort markers, unless it is 0
 //	'r' ID              blob number(4) of the video's replica
 //	's' segment(4)      segmentUsage, field by field
-//	'v' ID              locations.AppendEncoded
+//	'v' ID              indexdb.Locations.AppendEncoded
 //
 // Open loads the 'v' keys only if they are few.
 const (

@@ -140,7 +140,8 @@ func (store *DiskStore) coalesceSegment(volume *volume, number uint32) error {
 		err := coalescing.voidDeadRuns()
 		maxMoveBytes := volume.getMaxMoveBytes()
 		// Unless a hole frees its pages, a relocation only takes space. This range is beyond the end of the file.
-		if err == nil && maxMoveBytes > 0 && !volume.erasureTakesSpace && volumedir.PunchHole(file.Fd(), segment.SizeBytes+volumedir.PageBytes, volumedir.PageBytes) == nil {
+		if err == nil && maxMoveBytes > 0 && !volume.erasureTakesSpace &&
+			volumedir.PunchHole(file.Fd(), segment.SizeBytes+volumedir.PageBytes, volumedir.PageBytes) == nil {
 			err = coalescing.scanRuns(maxMoveBytes, coalescing.relocateRun)
 		}
 		if err == nil {
@@ -182,7 +183,8 @@ func (coalescing *segmentCoalescing) scanRuns(maxLiveRecordBytes int64, visit fu
 		return visit(finished)
 	}
 	return volume.withReopenedFile(volumedir.FileName{Number: coalescing.number}, func(file *sharedFile) error {
-		err := logformat.NewScanner(volume.codec, file, logformat.Position{Segment: coalescing.number}).ScanRecords(func(record *logformat.Header, at logformat.Position) error {
+		records := logformat.NewScanner(volume.codec, file, logformat.Position{Segment: coalescing.number})
+		err := records.ScanRecords(func(record *logformat.Header, at logformat.Position) error {
 			current := runRecord{start: int64(at.Offset), end: int64(at.Offset) + record.GetRecordBytes(), isBatchStart: record.IsBatchStart}
 			if record.Action == logformat.ActionDrop || current.end > coalescing.sizeBytes {
 				return nil

@@ -32,7 +32,8 @@ func (store *DiskStore) startVolume(volume *volume) {
 		volume.maintenance.start(func() { store.runMaintenance(volume) })
 	} else if volume.lock != nil { // It failed after it was opened.
 		store.startHandlerOnce(volume)
-	} else if cause, volumeIndex := volume.checkHealthy(), slices.Index(store.volumes.Load().volumes, volume); indexdb.IsTransient(cause) || errors.Is(cause, blobstore.ErrUnformatted) {
+	} else if cause, volumeIndex := volume.checkHealthy(), slices.Index(store.volumes.Load().volumes, volume); indexdb.IsTransient(cause) ||
+		errors.Is(cause, blobstore.ErrUnformatted) {
 		store.failureHandlers.Go(func() { store.recoverVolume(volumeIndex, volume) })
 	} else if !errors.Is(cause, blobstore.ErrOpening) {
 		store.failureHandlers.Go(func() { store.joinAfterReplacement(volumeIndex, volume) })

@@ -102,7 +102,7 @@ func (cache *fileCache) makeRoom() {
 	}
 }
 
-// RemoveFile unlinks a file. Its space returns when the last reader releases it.
+// removeFile unlinks a file. Its space returns when the last reader releases it.
 func (cache *fileCache) removeFile(name volumedir.FileName) error {
 	err := cache.volume.RemoveFile(name.String())
 	if err == nil {

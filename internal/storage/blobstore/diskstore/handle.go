@@ -33,7 +33,8 @@ func (volume *volume) failIfReplaced() {
 		err = fmt.Errorf("%w: the secret has changed", blobstore.ErrForeign)
 	}
 	err = errors.Join(volume.handle.CheckAttached(), err)
-	if errors.Is(err, diskhandle.ErrDetached) || errors.Is(err, blobstore.ErrUnformatted) || errors.Is(err, blobstore.ErrForeign) || errors.Is(err, blobstore.ErrCorrupt) {
+	if errors.Is(err, diskhandle.ErrDetached) || errors.Is(err, blobstore.ErrUnformatted) ||
+		errors.Is(err, blobstore.ErrForeign) || errors.Is(err, blobstore.ErrCorrupt) {
 		_ = volume.markFailed(err) // It is logged.
 	}
 }

@@ -79,7 +79,9 @@ func isTombstoneWrite(op *operation) bool {
 
 // freesPage reports a tombstone whose video has a record on the volume that frees a page without any relocation.
 func freesPage(op *operation) bool {
-	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old indexdb.Location) bool { return old.Blob != 0 || old.PayloadBytes >= 2*volumedir.PageBytes })
+	return isTombstoneWrite(op) && slices.ContainsFunc(*op.entry, func(old indexdb.Location) bool {
+		return old.Blob != 0 || old.PayloadBytes >= 2*volumedir.PageBytes
+	})
 }
 
 func makesGarbage(op *operation) bool { return isTombstoneWrite(op) && len(*op.entry) > 0 }
@@ -190,7 +192,8 @@ func (volume *volume) updateCheckpointSpace() (canMerge bool, err error) {
 func (volume *volume) checkCheckpointSpace(copiedBytes int64) (canMerge bool, err error) {
 	usage := volume.index.getUsage()
 	counts := &usage.RecordCounts
-	liveBytes := (2*counts[blobstore.KindReplica] + max(counts[blobstore.KindFragment], counts[blobstore.KindCommitMarker]) + counts[blobstore.KindTombstone]) * indexEntryBytes
+	liveBytes := (2*counts[blobstore.KindReplica] + max(counts[blobstore.KindFragment], counts[blobstore.KindCommitMarker]) +
+		counts[blobstore.KindTombstone]) * indexEntryBytes
 	tableBytes := min(usage.tailRecordCount*indexEntryBytes, liveBytes)
 	requiredBytes := copiedBytes + tableBytes + volume.getTombstoneHeadroomBytes()
 	mergeErr := volume.CheckAvailableBytes(requiredBytes + min(liveBytes, maxIndexMergeBytes))

@@ -45,8 +45,8 @@ type volumeSpec struct {
 	volumedir.Directory
 	owner
 	baseFileSystem vfs.FS
-	wrapFileSystem func(vfs.FS) vfs.FS  // makes directory.FileSystem from directory.route
-	monitor        *diskmonitor.Monitor // of directory.FileSystem
+	wrapFileSystem func(vfs.FS) vfs.FS  // makes FileSystem from Route
+	monitor        *diskmonitor.Monitor // of FileSystem
 	diskQueue      *diskqueue.Scheduler
 	limitBytes     int64 // 0: the size of the file system
 	readProbe      *diskProbe

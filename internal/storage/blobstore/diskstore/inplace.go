@@ -53,7 +53,9 @@ func (batch *putBatch) planOverwrite(video *videoState, record *blobstore.Record
 		return batch.errs[recordIndex]
 	}
 	replaced := target.GetHeader(video.id)
-	queued := batch.queueRecord(video, target.volumeIndex, logformat.Header{Key: record.Key, Action: logformat.ActionPut, IsInPlace: true, Length: replaced.GetInlineBytes()})
+	queued := batch.queueRecord(video, target.volumeIndex, logformat.Header{
+		Key: record.Key, Action: logformat.ActionPut, IsInPlace: true, Length: replaced.GetInlineBytes(),
+	})
 	queued.at = target.Position
 	batch.addPlan(queued, recordIndex)
 	return nil

@@ -79,7 +79,7 @@ func readDatabase[Element any](volume *volume, read func() ([]Element, error)) (
 	return result, nil
 }
 
-// FindRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
+// findRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
 // that it finds rules out a tombstone on a volume that has not.
 func (store *DiskStore) findRecord(key *blobstore.Key) (*volume, indexdb.Location, error) {
 	set, err := store.getVolumes()

@@ -196,7 +196,8 @@ func (compaction *segmentCompaction) hasLiveRecords() bool {
 }
 
 func (compaction *segmentCompaction) moveScannedRecords(file *sharedFile) error {
-	err := logformat.NewScanner(compaction.volume.codec, file, logformat.Position{Segment: compaction.number}).ScanRecords(func(record *logformat.Header, at logformat.Position) error {
+	records := logformat.NewScanner(compaction.volume.codec, file, logformat.Position{Segment: compaction.number})
+	err := records.ScanRecords(func(record *logformat.Header, at logformat.Position) error {
 		compaction.volume.pauseReclamation()
 		if target := record.GetDropTarget(); record.Action == logformat.ActionDrop && target.Segment != compaction.number {
 			compaction.dropTargets[target.Segment] = append(compaction.dropTargets[target.Segment], target)

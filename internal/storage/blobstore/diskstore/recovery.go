@@ -26,7 +26,7 @@ type recovery struct {
 	replayedCount int
 	// indexErr is the reason for which the index was discarded and rebuilt, if it was.
 	indexErr error
-	// HasLostRecords reports acknowledged records of unknown keys, possibly tombstones, that are gone.
+	// hasLostRecords reports acknowledged records of unknown keys, possibly tombstones, that are gone.
 	hasLostRecords bool
 	// missingSegmentCount is the number of absent segments that the replay needed.
 	missingSegmentCount int

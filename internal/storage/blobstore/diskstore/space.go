@@ -39,7 +39,7 @@ type diskUsage struct {
 	measuredAt                 time.Time
 }
 
-// GetSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.
+// getSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.
 func (budget *spaceBudget) getSegmentBytes() int64 {
 	return min(max(reserve.GetReserveBytes(budget.limitBytes.Load())/4, minSegmentBytes), maxSegmentBytes)
 }
@@ -84,7 +84,8 @@ func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64
 			continue
 		}
 		usage := volume.index.getUsage()
-		fragmentBytes += logformat.GetStoredBytes(usage.PayloadBytes[blobstore.KindReplica]/replicaBytesPerFragmentByte) + usage.RecordCounts[blobstore.KindReplica]*logformat.HeaderBytes
+		fragmentBytes += logformat.GetStoredBytes(usage.PayloadBytes[blobstore.KindReplica]/replicaBytesPerFragmentByte) +
+			usage.RecordCounts[blobstore.KindReplica]*logformat.HeaderBytes
 		if volume.Class == classCapacity {
 			capacityCount++
 			if isSelected(volume) {

@@ -78,7 +78,7 @@ func (state *nodeState) isMember(volume *volume) bool {
 	return slices.Contains(*state.members.Load(), volume)
 }
 
-// HasLostRecords reports whether a member with more than replicas has failed since the document was written.
+// hasLostRecords reports whether a member with more than replicas has failed since the document was written.
 func (state *nodeState) hasLostRecords() bool {
 	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && !member.hasOnlyReplicas() })
 }

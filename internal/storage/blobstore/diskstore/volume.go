@@ -143,7 +143,7 @@ func (volume *volume) locatePayload(id *videoid.ID, record indexdb.Location) (vo
 	}
 }
 
-// ReadRange is Store.ReadRange of record. request.Length is not negative, and the range is inside the payload.
+// readRange is Store.ReadRange of record. request.Length is not negative, and the range is inside the payload.
 func (volume *volume) readRange(request *blobstore.Range, record indexdb.Location) ([]byte, *buffer.Buffer, error) {
 	if request.Length == 0 {
 		return []byte{}, nil, nil
@@ -201,7 +201,7 @@ func (volume *volume) handleOpenError(err error) error {
 // writeCheckpoint persists the index.
 func (volume *volume) writeCheckpoint() error { return volume.persistIndex(false) }
 
-// persistIndex is writeCheckpoint. With DefersMerges, Pebble starts no merge of tables before the next one.
+// persistIndex is writeCheckpoint. With defersMerges, Pebble starts no merge of tables before the next one.
 func (volume *volume) persistIndex(defersMerges bool) error {
 	if err := volume.checkWritable(); err != nil {
 		return err

@@ -33,7 +33,7 @@ func (store *DiskStore) Put(records []blobstore.Record) []error {
 	return errs
 }
 
-// putRecords stores records[index], and sets errs[index], for each index of remaining. IsInPlace requires tombstones.
+// putRecords stores records[index], and sets errs[index], for each index of remaining. isInPlace requires tombstones.
 func (store *DiskStore) putRecords(records []blobstore.Record, remaining []int, errs []error, isInPlace bool) {
 	// Each further attempt follows a failed commit, and avoids the volumes that refused one.
 	refusals := make([]error, len(store.specs))

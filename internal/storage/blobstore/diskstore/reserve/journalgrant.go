@@ -16,7 +16,7 @@ func (grant *JournalGrant) AddBytes(byteCount int64) {
 	}
 }
 
-// LimitBytes returns half of reserveBytes, less the part of a deficit in ReplicaBytes that the journal has caused, so
+// LimitBytes returns half of reserveBytes, less the part of a deficit in replicaBytes that the journal has caused, so
 // that the journal leaves the rest of the space for demotion. It resets the count if there is no deficit.
 func (grant *JournalGrant) LimitBytes(replicaBytes, reserveBytes int64) int64 {
 	if replicaBytes >= 0 && grant.usedBytes.Load() != 0 {
