@@ -12,4 +12,4 @@ An upgrade adopts the snapshot's pins, as from any node of 0.3.0.
 
 **Cost.** A rollback loses the pins that no snapshot has, as after a crash. With values above 896 KiB, or about 55,000 pins, it loses the node's heat and all its pins.
 
-**Tests.** `diskstore.TestOlderReleasesSeeNeitherPinsNorOversizedHeat`, and `simulation.TestPinEndedDuringRollbackStaysEnded` for the upgrade after that.
+**Tests.** `blobstore.TestOlderReleasesSeeNeitherPinsNorOversizedHeat`, and `simulation.TestPinEndedDuringRollbackStaysEnded` for the upgrade after that.
