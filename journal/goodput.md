@@ -1,7 +1,7 @@
 # Goodput beyond the peak
 
 **Problem.** With [the admission controller](admission.md), small videos had 41 to 56% of the peak's goodput in an overload, and needed over 10 s to recover. Both proxies collapsed.
-The targets are 90% at twice the peak, 60% at four times, and every limit again within 5 s. [Performance](../docs/performance.md#overload) has the final figures.
+The targets are 90% at twice the peak, 60% at four times, and every limit again within 5 s. [Another entry](runs-0.5.0.md#overload) has the final figures.
 
 Unless a table says otherwise, twelve nodes shared one core, the overload lasted 15 s, and each figure is one run on a host whose speed varied by half within minutes.
 

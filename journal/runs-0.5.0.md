@@ -20,6 +20,36 @@ At 120,000 reads/s no request failed, the cores were 75 to 86% busy, and hot p50
 The run that failed at 128,000 reads/s did so in its first 20 s, and then recovered. The kernel takes [about half of the CPU time](small-mix-peak.md).
 An idle node answers a hit in 0.5 to 0.6 ms at p50, as 0.4.0 does, by a Python client on loopback.
 
+## Overload
+
+Clients that retry sent a load for 20 s, directly to twelve nodes of width 4 that shared one core, and then at most 80% of the peak.
+Each row is three runs of `bench/goodput.sh`, unless it says otherwise. Seven such clusters ran side by side on an otherwise idle AMD EPYC with 32 cores. Neither peak was searched: it is the highest rate tried at which 99% of hot reads were in time.
+
+![Goodput against offered load](../docs/images/goodput.svg)
+
+| Videos | Offered reads/s | Goodput | Share of the peak | Reads hold their limits again after |
+| --- | --- | --- | --- | --- |
+| Small | 7,150 | 7,146 to 7,170 | 50% | 0 s |
+| | 14,300, the peak | 13,693 to 14,294 | 96 to 100% | 0 s once; twice not within 10 s |
+| | 28,600 | 9,607 to 10,248 | 67 to 72% | Not within 10 s. Hot p99 was 96 ms to 2.2 s in the next 10 s |
+| | 42,900 | 6,722 to 10,687 | 47 to 75% | Not within 10 s |
+| | 57,200 | 6,769 to 8,506 | 47 to 59% | Not within 10 s. Hot p99 was 71 ms to 2.1 s in the next 10 s |
+| Real size | 220, the peak | 206 to 216 | 94 to 98% | 0 s twice; once not within 10 s |
+| | 880 | 232 to 276 | 105 to 125% | 2 s |
+
+Small videos are limited by the cost of a response: a refusal costs nearly as much as a hit, and [most of the served reads are then retries](goodput.md#the-ceiling), which are already late.
+The real-size rows are of [a build of 0.6.0](cost-of-fixes-since-0.5.0.md#real-size-views-in-an-overload-and-hard-disks), on one cluster, beside another benchmark on other cores.
+
+| Other case | Result | Runs |
+| --- | --- | --- |
+| Small videos at 17,160 reads/s, or 1.2 times the peak, with the busiest node killed | No hot read failed. Goodput 17,027 to 17,142 | 3 |
+| All small reads enter at one node with its own core, at 32,000 reads/s | Goodput 30,662 and 31,841. In a third run the generator lagged by 2.6 s, and it was 1,421 | 3 |
+| Real size at 240 reads/s, with the busiest node killed | No read failed. The worst window's hot p99 was 53 ms | 1, busy machine |
+| 40 real-size uploads beside 200 hot reads/s, with nine nodes on two cores | Hot p99 18 to 50 ms | 3, busy machine |
+| 1,000 new TLS connections a second to one core, with an RSA key of 3,072 bits | Hot p99 13 ms on the existing connections | 1, busy machine |
+
+Admission took 0.5% of a node's CPU samples in the small mix.
+
 ## Beside other systems
 
 Each figure is the median of three runs, with their range in parentheses. Release 0.4.0 ran through `--baseline`. [Another entry](real-size-reads.md#beside-040-and-other-systems) has the single runs.
