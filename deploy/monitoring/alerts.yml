@@ -157,6 +157,20 @@ groups:
         annotations:
           summary: At the growth of the last day, a region's capacity disks are full in {{ $value | humanize }} days.
           first_step: "Add nodes to every region (docs/runbooks.md#growth)."
+      - alert: CoralreelVisibilityTableNearlyFull
+        expr: max(coralreel_visibility_records) > 0.8 * 524288
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A node has {{ $value | humanize }} visibility records. At 524,288 it refuses to block further videos, or to delete them with a retention.
+          first_step: "Purge videos that need no restore, or add nodes (docs/blocking.md#limits)."
+      - alert: CoralreelUploadCallbacksPending
+        expr: min_over_time(coralreel_upload_callbacks_pending[30m]) > 0 and on (instance) increase(coralreel_resumable_events_total{event="callback_failed"}[30m]) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} has undelivered upload callbacks, and its attempts fail.
+          first_step: "Check that upload.callback_url answers with 2xx (docs/resumable-uploads.md#callbacks)."
       - alert: CoralreelDiskNearlyFull
         expr: 1 - coralreel_disk_available_bytes / coralreel_disk_limit_bytes > 0.9
         for: 15m

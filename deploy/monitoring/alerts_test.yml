@@ -14,6 +14,9 @@ tests:
       - { series: 'coralreel_handed_off_records_total{instance="a"}', values: 0x120 }
       - { series: 'coralreel_cluster_controller_quorum{instance="a"}', values: 1x120 }
       - { series: 'coralreel_demotion_queue_videos{instance="a"}', values: 9x120 }
+      - { series: 'coralreel_visibility_records{instance="a"}', values: 400000x120 }
+      - { series: 'coralreel_upload_callbacks_pending{instance="a"}', values: 3x120 } # A busy node always has some.
+      - { series: 'coralreel_resumable_events_total{instance="a", event="callback_failed"}', values: 2x120 }
       - { series: 'coralreel_demotions_total{instance="a"}', values: 0+5x120 }
       - { series: 'coralreel_disk_available_bytes{instance="a", class="fast"}', values: 50x120 }
       - { series: 'coralreel_disk_limit_bytes{instance="a", class="fast"}', values: 100x120 }
@@ -109,6 +112,9 @@ tests:
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="public"}', values: 1000000x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
       - { series: 'coralreel_cluster_days_until_full{instance="a"}', values: 29x400 }
+      - { series: 'coralreel_visibility_records{instance="a"}', values: 420000x400 }
+      - { series: 'coralreel_upload_callbacks_pending{instance="a"}', values: 1x400 }
+      - { series: 'coralreel_resumable_events_total{instance="a", event="callback_failed"}', values: 0+1x400 }
       - { series: 'coralreel_disk_available_bytes{instance="a", class="fast"}', values: 5x400 }
       - { series: 'coralreel_disk_limit_bytes{instance="a", class="fast"}', values: 100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="2xx"}', values: 0+100x400 }
@@ -142,6 +148,8 @@ tests:
           - { labels: '{alertname="CoralreelRepairStalled"}', value: 1 }
           - { labels: '{alertname="CoralreelRequestsFailing"}', value: 1 }
           - { labels: '{alertname="CoralreelSlowHardware"}', value: 1 }
+          - { labels: '{alertname="CoralreelUploadCallbacksPending"}', value: 1 }
           - { labels: '{alertname="CoralreelUploadsRefused"}', value: 1 }
           - { labels: '{alertname="CoralreelVideosUnreadable"}', value: 1 }
+          - { labels: '{alertname="CoralreelVisibilityTableNearlyFull"}', value: 1 }
           - { labels: '{alertname="CoralreelVolumeFailed"}', value: 1 }
