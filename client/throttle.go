@@ -35,8 +35,15 @@ func (f *failover) openNewView(ctx context.Context, r request) (*attempt, error)
 	r.permit = &permit
 	opened, err := f.openResponse(ctx, r)
 	permit.Cancel(c.getElapsed())
-	if statusError, isStatus := errors.AsType[*StatusError](err); isStatus && statusError.isShedRead {
+	if statusError, isStatus := errors.AsType[*StatusError](err); isStatus && statusError.isShedRead && !f.canFailOverAtOnce() {
 		c.viewThrottle.RecordRefusal(c.getElapsed())
 	}
 	return opened, err
+}
+
+// canFailOverAtOnce reports whether another endpoint will get the read after a refusal, without a charge to the retry budget.
+// Such a refusal may come from the only overloaded node, so it must not limit the reads at the others.
+func (f *failover) canFailOverAtOnce() bool {
+	return f.retryAfterCount == 0 && len(f.set.endpoints) > 1 && f.failureCount+1 < f.client.options.MaxAttempts &&
+		f.client.retries.HasRoom(time.Now())
 }

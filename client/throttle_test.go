@@ -76,3 +76,50 @@ func TestOverloadLimitsOnlyUnansweredNewViews(t *testing.T) {
 		})
 	}
 }
+
+// Of three nodes, refusingCount refuse reads for an overload. The others respond only after all of those refusals.
+func TestThrottleAppliesOnlyIfASecondNodeRefuses(t *testing.T) {
+	id, content := videotest.GenerateVideo(1, 0, 10)
+	for refusingCount, readCount := range map[int]int{1: 1500, 3: 30} { // The retry budget has room for all refusals of 30 reads.
+		synctest.Test(t, func(t *testing.T) {
+			mayRefuse, mayRespond := make(chan struct{}), make(chan struct{})
+			c, _ := newSimulatedClient(t, 3, func(_ int, writer http.ResponseWriter, request *http.Request) {
+				if int(request.URL.Hostname()[0]-'a') < refusingCount {
+					<-mayRefuse
+					httputil.WriteProblem(writer, http.StatusServiceUnavailable, httputil.OverloadDetailPrefix)
+					return
+				}
+				<-mayRespond
+				_, _ = writer.Write(content) // The reader reports a failure.
+			})
+			var failureCount atomic.Int32
+			var reads sync.WaitGroup
+			for range readCount {
+				reads.Go(func() {
+					if _, err := c.Download(t.Context(), id.String(), io.Discard); err != nil {
+						failureCount.Add(1)
+					}
+				})
+				synctest.Wait()
+			}
+			// One at a time, as in TestNodeThatAloneRefusesExhaustsNoRetryBudget.
+			for isWaiting := true; isWaiting; synctest.Wait() {
+				select {
+				case mayRefuse <- struct{}{}:
+				default:
+					isWaiting = false
+				}
+			}
+			isAdmitted := true
+			for index := 0; isAdmitted && index <= throttle.MinLimit+readCount; index++ {
+				_, isAdmitted = c.viewThrottle.TryStartView(true, c.getElapsed())
+			}
+			close(mayRefuse)
+			close(mayRespond)
+			reads.Wait()
+			if isClusterOverloaded := refusingCount > 1; isAdmitted == isClusterOverloaded || failureCount.Load() > 0 && !isClusterOverloaded {
+				t.Errorf("refusingCount=%d isAdmitted=%v failureCount=%d", refusingCount, isAdmitted, failureCount.Load())
+			}
+		})
+	}
+}
