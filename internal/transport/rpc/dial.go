@@ -116,9 +116,13 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 			return
 		}
 		if isLimited {
-			defer transport.limitedDials.Release(1)
+			defer transport.scheduleDialSlotRelease()()
 		}
+		dialedAt := transport.readClock()
 		established, roundTrip, err := peer.dial(ctx, route)
+		if !route.IsCrossRegion && (err == nil || ctx.Err() != nil) { // A refused connection measures no handshake.
+			transport.dialDurations.addSample(transport.readClock() - dialedAt)
+		}
 		if err != nil {
 			opened.handleEnd(err)
 			return

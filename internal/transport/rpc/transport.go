@@ -50,6 +50,8 @@ type Transport struct {
 	outageProbes *semaphore.Weighted // those of them after a longOutage
 	limitedDials *semaphore.Weighted // see maxLimitedDialCount
 
+	dialDurations dialDurations
+
 	selectionMutex    sync.Mutex // serializes selectPeers
 	preconnectTrigger wait.Trigger
 
