@@ -19,7 +19,7 @@ The second lowers the rate, but a call that waits 3 s for its dial marks a healt
 Dials within the cell, to controllers and to other regions never wait. So an unreachable region takes no slot, which was the objection to one limit for all.
 
 **Cost and limits.** The rate falls only once handshakes are slow: by calculation, to 11 dials a second per node when they take 3 s. No large cluster has restarted with this limit, so the manual still advises a gradual return of the traffic.
-If 32 unconnected peers hang at once, first calls to healthy ones wait for up to 15 s.
+At first, 32 stalled peers delayed the first calls to healthy ones for up to 15 s. [A dial now returns its slot](../../independent-check-of-throttle-and-dials.md) once it is much slower than the recent ones.
 
 **Left to try.** Avoid the dial: relay a miss through a connected node of the video's cell until the candidate is connected. That adds a hop to the read path.
 
