@@ -4,6 +4,9 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
+// maxSlowCrossingCount lets a plan omit two slow sources in each of its regions.
+const maxSlowCrossingCount = 3
+
 // plan is the choice of sources for one task.
 type plan struct {
 	sources      clustermap.SlotSet
@@ -43,6 +46,18 @@ func choosePlanAroundBusySlots(clusterMap *clustermap.Map, task Task, region, pr
 		return other, true
 	}
 	return best, true
+}
+
+// omitSlowSources returns task without the sources in slowSlots, unless more than maxSlowCrossingCount further fragments
+// would then cross between regions. A call waits for all of its sources, and one slow source makes it time out.
+func omitSlowSources(clusterMap *clustermap.Map, task Task, region, preferredRegion int, slowSlots clustermap.SlotSet) Task {
+	if slowSlots == 0 {
+		return task
+	}
+	if chosen, _ := choosePlanAroundBusySlots(clusterMap, task, region, preferredRegion, slowSlots, maxSlowCrossingCount); chosen.sources != 0 && chosen.sources&slowSlots == 0 {
+		task.Sources &^= slowSlots
+	}
+	return task
 }
 
 // buildPlan takes all sources of remoteRegion, which cross as one sum per target, then those of region, whose disks

@@ -48,3 +48,23 @@ func TestRepairWithoutLocalSourcesCrossesThreeFragments(t *testing.T) {
 		t.Errorf("plan=%+v for one fragment", actual)
 	}
 }
+
+func TestPlanOmitsSlowSourcesWithinItsCrossingLimit(t *testing.T) {
+	clusterMap := &clustermap.Map{UploadWidth: 9}
+	id, _ := videotest.GenerateVideo(1, 5, 2*videoid.ChunkBytes)
+	for name, testCase := range map[string]struct {
+		slow, absent          clustermap.SlotSet
+		isOmitted             bool
+		expectedCrossingCount int
+	}{
+		"one in each region":    {0b10 | 1<<9 | 1<<18, 0, true, 2},
+		"two in each region":    {0b110 | 0b11<<9 | 0b11<<18, 0, true, 4},
+		"the others are needed": {0b10 | 1<<9, (1<<9 - 1) << 18, false, 1},
+	} {
+		task := Task{ID: id, Targets: 1, Sources: clusterMap.GetAllSlots(0) &^ testCase.absent}
+		actual, isUseful := choosePlan(clusterMap, omitSlowSources(clusterMap, task, 0, 1, testCase.slow), 0, 1)
+		if !isUseful || (actual.sources&testCase.slow == 0) != testCase.isOmitted || actual.crossingCount != testCase.expectedCrossingCount {
+			t.Errorf("%s: plan=%+v isUseful=%t", name, actual, isUseful)
+		}
+	}
+}

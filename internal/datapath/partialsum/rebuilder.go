@@ -142,6 +142,7 @@ func (rebuilder *Rebuilder) planCalls(view peer.View, ranges []pendingRange, pre
 	var latestCalls [clustermap.RegionCount][clustermap.RegionCount]*call
 	for _, pending := range ranges {
 		task, group := pending.output.task, pending.ID.GetGroup()
+		task = omitSlowSources(view.Map, task, view.Region, preferredRegion, view.GetSlowSlots(group, task.Sources))
 		var busySlots clustermap.SlotSet
 		for slot := range task.Sources.All() {
 			if rebuilder.isBusy(view.GetNode(group, slot)) {
@@ -200,13 +201,17 @@ func (rebuilder *Rebuilder) runCall(ctx context.Context, view peer.View, planned
 	}
 }
 
-// ChooseRelay returns a random usable node of this node's cell in region, or clustermap.NoNode.
+// ChooseRelay returns a random usable node of this node's cell in region, or clustermap.NoNode. It is a slow one
+// only if all are.
 func ChooseRelay(view peer.View, region int) clustermap.NodeIndex {
 	nodes := slices.DeleteFunc(slices.Clone(view.GetCellNodes(view.Nodes[view.Self].Cell, region)), func(node clustermap.NodeIndex) bool {
 		return !view.IsResponsive(node) || view.IsStalled(node) || !view.IsConnected(node)
 	})
 	if len(nodes) == 0 {
 		return clustermap.NoNode
+	}
+	if fastNodes := slices.DeleteFunc(slices.Clone(nodes), view.IsSlow); len(fastNodes) > 0 {
+		nodes = fastNodes
 	}
 	return nodes[rand.N(len(nodes))]
 }

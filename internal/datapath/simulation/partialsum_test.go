@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,6 +102,32 @@ func TestReturningRegionFetchesEachVideoOnce(t *testing.T) {
 		}
 		if crossRegionBytes := cluster.getCrossRegionBytes(); crossRegionBytes > sizeBytes*11/10 {
 			t.Errorf("crossRegionBytes=%d for sizeBytes=%d", crossRegionBytes, sizeBytes)
+		}
+	})
+}
+
+func TestRepairAvoidsSlowSourcesAndRelays(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.width, settings.machinesPerRegion = 9, 10
+	runSimulation(t, settings, func(cluster *cluster) {
+		subject, target := cluster.createColdVideoOfSize(4*videoid.ChunkBytes), cluster.getHolder(0)
+		slowNodes := cluster.getHolders(4, 5, 13, 14, 22, 23)
+		cluster.wipeNodes(target)
+		var slowCallCount atomic.Int64
+		cluster.setInterceptor(func(current step) error {
+			if isRequest(current, wire.SumShards, slowNodes...) || isRequest(current, wire.ReadShards, slowNodes...) {
+				slowCallCount.Add(1)
+			}
+			return nil
+		})
+		cluster.startNodes(target)
+		for _, slow := range slowNodes {
+			cluster.getProcess(target).dataPath.Network.GetView().RecordFailedRead(slow.index)
+		}
+		cluster.waitForFragments(target, []videoid.ID{subject.id}, 1, 5*time.Second)
+		if count := slowCallCount.Load(); count > 0 {
+			t.Errorf("slowCallCount=%d, expected no read or sum on a slow node", count)
 		}
 	})
 }
