@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -184,7 +185,7 @@ func (service *Service) ServeStep(request *wire.ResumableRequest) *wire.Resumabl
 		response.ErrorStatus, response.ErrorDetail = http.StatusServiceUnavailable, err.Error()
 		if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
 			response.ErrorStatus = refused.status
-		} else if isDiskError(err) {
+		} else if hasPath(err) {
 			service.options.Logger.Warn("a disk has failed a step of a resumable upload", "upload", GetLabel(request.Key), "error", err)
 			response.ErrorDetail = diskErrorDetail
 		}
@@ -195,10 +196,10 @@ func (service *Service) ServeStep(request *wire.ResumableRequest) *wire.Resumabl
 // diskErrorDetail replaces the text of an error that has a path of the node, because a viewer's browser may be the client.
 const diskErrorDetail = "a disk of the upload's node has failed a file operation, which that node's log names: retry later"
 
-func isDiskError(err error) bool {
-	_, isFileError := errors.AsType[*fileError](err)
+func hasPath(err error) bool {
 	_, isPathError := errors.AsType[*fs.PathError](err)
-	return isFileError || isPathError
+	_, isLinkError := errors.AsType[*os.LinkError](err)
+	return isPathError || isLinkError
 }
 
 func (service *Service) serveStep(request *wire.ResumableRequest, response *wire.ResumableResponse) error {

@@ -244,3 +244,15 @@ func TestNoResponseHasAPathOfTheNode(t *testing.T) {
 		})
 	}
 }
+
+func TestFailureOfTheClusterIsNotBlamedOnADisk(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.start()
+		h.failStep("staging")
+		h.create()
+		response := h.expectStatus(h.patch(0, int64(len(h.content))), http.StatusServiceUnavailable)
+		if !strings.Contains(response.ErrorDetail, errInjected.Error()) {
+			h.Errorf("detail=%q, expected the cause %q", response.ErrorDetail, errInjected)
+		}
+	})
+}
