@@ -104,7 +104,14 @@ func listRegisterGuards() []guard {
 		},
 		{
 			"visibility: PullCopiesPromise", "internal/datapath/visibilitystore/pull.go",
-			"store.mergeRecords(response.Records)", "store.mergeRecords(slices.DeleteFunc(response.Records, func(record visibility.Record) bool { return record.AcceptedBallot == 0 }))",
+			"store.mergeRecords(response.Records)", `store.mergeRecords(func() (accepted []visibility.Record) {
+				for _, record := range response.Records {
+					if record.AcceptedBallot != 0 {
+						accepted = append(accepted, record)
+					}
+				}
+				return accepted
+			}())`,
 			"TestNewCandidateKeepsPromiseOfItsPredecessor",
 		},
 		{
