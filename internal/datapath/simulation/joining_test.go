@@ -132,22 +132,32 @@ func TestUploadsUseGroupsOfUnstartedNodesOnlyIfTheyMust(t *testing.T) {
 		hasJoiningHolder := func(group clustermap.Group) bool {
 			return slices.ContainsFunc(group.Slots, func(slot clustermap.Slot) bool { return next.Nodes[slot.Node].IsJoining })
 		}
-		for seed := range uint64(30) {
-			subject, err := cluster.uploadVideo(gateway, seed+1, smallVideoBytes)
-			cluster.requireSuccess(err)
-			if group := subject.id.GetGroup(); hasJoiningHolder(next.Groups[group]) {
-				cluster.fail(nil, "an upload has entered group=%d, which has a joining holder", group)
+		checkUploads := func(firstSeed uint64) {
+			for seed := range uint64(30) {
+				subject, err := cluster.uploadVideo(gateway, firstSeed+seed, smallVideoBytes)
+				cluster.requireSuccess(err)
+				if group := subject.id.GetGroup(); hasJoiningHolder(next.Groups[group]) {
+					cluster.fail(nil, "an upload has entered group=%d, which has a joining holder", group)
+				}
 			}
 		}
-		next = cluster.getMap().Clone()
-		next.Epoch++
-		for index, group := range next.Groups {
-			if !hasJoiningHolder(group) {
-				next.Groups[index].UploadWeight = 0
+		// Each group with a joining holder gets weight 16.
+		setOtherWeights := func(weight uint32) {
+			next = cluster.getMap().Clone()
+			next.Epoch++
+			for index, group := range next.Groups {
+				next.Groups[index].UploadWeight = weight
+				if hasJoiningHolder(group) {
+					next.Groups[index].UploadWeight = 16
+				}
 			}
+			cluster.withLock(func() { cluster.publishMapLocked(next) })
+			time.Sleep(5 * time.Second)
 		}
-		cluster.withLock(func() { cluster.publishMapLocked(next) })
-		time.Sleep(5 * time.Second)
+		checkUploads(1)
+		setOtherWeights(1) // The few further draws for a group that cannot hold a stripe are now not enough.
+		checkUploads(31)
+		setOtherWeights(0)
 		_, err := cluster.uploadVideo(gateway, 100, smallVideoBytes)
 		cluster.requireSuccess(err)
 	})

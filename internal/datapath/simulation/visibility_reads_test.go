@@ -224,6 +224,7 @@ func TestHistoryOfRestartedNodeHasBlocks(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		cluster.requireChange(cluster.getSpareNode(1), subject, blockChange)
+		time.Sleep(deletionDelay) // No node then has an announcement left to send to gateway.
 		cluster.crashNodes(gateway)
 		time.Sleep(time.Minute)
 		cluster.startNodes(gateway)

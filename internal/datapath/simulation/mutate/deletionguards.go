@@ -31,7 +31,7 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"lookup: a rebuild inherits the marks of its shards", "internal/datapath/fetch/shards.go",
-			"results[index].Freshness", "wire.FreshnessCurrent",
+			"results[index].Freshness", "wire.FreshnessVisible",
 			"TestEveryOperationNeedsALookupAfterAGap",
 		},
 		{
