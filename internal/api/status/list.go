@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -178,10 +179,41 @@ func mergeCandidateLists(ctx context.Context, view peer.View, group uint32, quer
 			answers[reply.Node], responses = reply.Response, append(responses, reply.Response)
 		}
 	}
+	page := buildPage(responses, query)
+	if len(page.Records) > 0 {
+		page = omitPurgedVideos(ctx, view, page, answers)
+	}
 	if missing := findMissingSlots(view.Map, group, answers); !view.IsWithinFaultBudget(group, missing) {
 		return Page{}, explainMissingSlots(view, group, missing, func(node clustermap.NodeIndex) bool { return answers[node] != nil })
 	}
-	return buildPage(responses, query), nil
+	return page, nil
+}
+
+// omitPurgedVideos asks the nodes of answers for the tombstones of a page of hidden videos, and deletes from answers those that fail.
+// A candidate drops the record of a purged video, and then lists neither, so one that has missed the purge would decide alone.
+func omitPurgedVideos(ctx context.Context, view peer.View, page Page, answers map[clustermap.NodeIndex]*wire.ListVideosResponse) Page {
+	isPurged := make([]bool, len(page.IDs))
+	requests := peer.BuildRequests(slices.Sorted(maps.Keys(answers)), &wire.IDList{IDs: page.IDs})
+	for reply := range peer.Broadcast(ctx, view, wire.ReadTombstones, requests, peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}) {
+		if reply.Err != nil || len(reply.Response.Answers) != len(page.IDs) {
+			delete(answers, reply.Node)
+			continue
+		}
+		for index, answer := range reply.Response.Answers {
+			if answer.Status == wire.StatusDeleted {
+				isPurged[index] = true
+			} else if answer.Status != wire.StatusOK {
+				delete(answers, reply.Node)
+			}
+		}
+	}
+	remaining := Page{Next: page.Next}
+	for index, id := range page.IDs {
+		if !isPurged[index] {
+			remaining.IDs, remaining.Records = append(remaining.IDs, id), append(remaining.Records, page.Records[index])
+		}
+	}
+	return remaining
 }
 
 // buildPage takes the responses of one group's candidates.

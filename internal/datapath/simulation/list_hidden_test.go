@@ -61,3 +61,30 @@ func TestHiddenVideosAreListedWithEveryPageSizeAfterLossOfRegionAndTwoMachines(t
 		}
 	})
 }
+
+func TestPurgedVideoIsNotListedAsBlockedByCandidateWithOldDisk(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		purged, kept, gateway := cluster.createHotVideo(), cluster.createHotVideo(), cluster.getSpareNode(1)
+		cluster.requireChange(gateway, purged, blockChange)
+		cluster.requireChange(gateway, kept, blockChange)
+		time.Sleep(deletionDelay)
+		outdated, other := cluster.getHolder(0), cluster.getHolder(1)
+		restoreDisk := cluster.snapshotDisk(outdated)
+		cluster.requireSuccess(cluster.deleteVideo(gateway, purged))
+		time.Sleep(2 * time.Minute)
+		receivers := []*node{outdated}
+		cluster.failSteps(func(current step) bool {
+			return isDeletionTransfer(current, receivers) || isTombstoneTransfer(current, receivers)
+		})
+		cluster.crashNodes(outdated)
+		restoreDisk()
+		cluster.startNodes(outdated)
+		time.Sleep(deletionDelay)
+		if !cluster.getVisibilityRecord(outdated, purged).IsHidden() || cluster.getVisibilityRecord(other, purged).IsHidden() {
+			cluster.fail(purged, "expected a record on node=%s, and none on node=%s", outdated.name, other.name)
+		}
+		for _, limit := range []int{1, 1000} {
+			cluster.requireListing(gateway, status.PageQuery{Limit: limit, ListsBlocked: true}, []*video{kept})
+		}
+	})
+}
