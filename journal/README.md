@@ -191,6 +191,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [An independent check of the rebalance, heat aggregators and deferred pings](independent-check-of-rebalance.md)
 - [An independent check of the client's throttle, the dial limit and the redraw of groups](independent-check-of-throttle-and-dials.md)
 - [An independent check of scans, light clients and slow resolvers](independent-check-of-read-classes.md)
+- [An independent check of clients' histories, with blocks, resumable uploads and rebalances](independent-check-of-histories.md)
 
 ## Runs
 
