@@ -168,6 +168,7 @@ func TestRecordIsRemovedOnceEveryCandidateHasItsTombstone(t *testing.T) {
 
 func TestFullTableRefusesOnlyFurtherVideos(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
+		cluster.waitUntilReady() // A candidate whose first pull fails refuses every vote.
 		cluster.failVisibilityPulls()
 		records := newUnblockedRecords(visibilitystore.MaxRecordCount+1, 1)
 		known, further := records[1], records[0]
